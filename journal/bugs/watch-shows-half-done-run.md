@@ -1,11 +1,21 @@
-# A watch reports values that no finished run had (open)
+# A watch reported values that no finished run had
 
-**Found** by a model's check of runs.
+**Found by** a model's check of runs.
 
-**It shows** when a row changes twice in one run: the watch reports both values.
+**How it showed.** A move reached a total in two steps that cancel. Reads always gave 100, and the watch gave -400 and then 100.
 
-**Cause.** An event is stored as each tuple arrives, whether or not the space works in runs.
+**Cause.** An event was stored and given out as each tuple arrived, whether or not the space works in runs.
 
-**Why it stays.** Two released sentences conflict here: readers see only finished runs, and a watch reports each new value of a row. The serial replay enforces the second in runs too. Reporting only a run's last value would drop events that a program of 0.5.0 may count on, such as the first of two writes that share a run. It would also need a stored list of the rows that the open run has changed, to outlast a failover. That was not built.
+**Fix.** `HeldEvents` keeps one event for each row that the open run's tasks have stored. A newer value replaces it, and a value that no longer matches, or a removal, drops it.
+The events are given out when the partition leaves the run. A stored mark beside each lets the next leader go on. Spaces without runs and bags are as they were.
 
-**Test.** The known issue `watch-shows-half-done-run`.
+Two released sentences conflict here: readers see only finished runs, and a watch reports each new value of a row. Every value that a client writes is therefore still an event, even if the same run replaces it.
+
+A client can hear that a run has finished before a partition does. A poll that would get nothing while events are held therefore waits for the coordinator's word, through the question that later tiers ask for their writes.
+
+**Cost.** The marks are a new stored form of level 6. Events come at the run's end. An empty poll during a run takes a round trip to partition 0, and fails while that is out of reach.
+A watch ends if the rows that one run changes outgrow its room, where a quick reader could keep up before. Meridian and mirrors use no watches.
+
+**Left.** Until `cluster finalize` the marks cannot be stored, and watches behave as in 0.5.0.
+
+**Test.** `WatchesInRunsTest`. In a space with runs, the serial replay now requires each row's value at the end of each run, not after each task.

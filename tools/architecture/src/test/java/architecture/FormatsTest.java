@@ -47,7 +47,7 @@ class FormatsTest {
   @CsvSource({
     "4, 4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5",
     "5, 00a7b09ebba7d994624a3181c5d164aa5998b3ee1f6df8e557134135a7b1e217",
-    "6, 4606e17c53274dc6f0259996d33b3c4b0357b0fe3ea5db624ce7cdde0d369569"
+    "6, 4ec8bcc763d7f48f968060eb8f4050b650709c93726c8315a5ee60466130515a"
   })
   void aReleasedListIsNeverEdited(int level, String digest) {
     assertThat(FOLDER.resolve(LISTS_BY_LEVEL.get(level))).hasDigest("SHA-256", digest);
