@@ -70,8 +70,7 @@ final class Arrivals {
 
   /** A row that a task replaced or removed again, or left as it was, need not be seen. */
   void endTask() {
-    touched.forEach((row, before) ->
-{
+    touched.forEach((row, before) -> {
       if (before.containsAll(now(row))) return;
       if (schema.inRuns()) changedInRun.put(row, run);
       else certain.addAll(now(row));

@@ -144,9 +144,9 @@ final class ReferenceSpace {
         rowsAt(place),
         arrivals::storing,
         row -> {
- arrivals.changing(place, row);
- takenRows.changed(place, row);
- });
+          arrivals.changing(place, row);
+          takenRows.changed(place, row);
+        });
   }
 
   /** What a body gets for {@code all}. */

@@ -203,7 +203,12 @@ final class Watches {
   }
 
   Watches(
-      Context context, Ledger ledger, RunInquiry inquiry, Outgoing outgoing, PartitionLimits limits, Account memory) {
+      Context context,
+      Ledger ledger,
+      RunInquiry inquiry,
+      Outgoing outgoing,
+      PartitionLimits limits,
+      Account memory) {
     this.inquiry = inquiry;
     this.memory = memory;
     this.context = context;
@@ -233,7 +238,8 @@ final class Watches {
   }
 
   private Watch add(long id, Stored stored, Shared place) {
-    Feed feed = feeds.computeIfAbsent(place.feed, it -> new Feed(it, stored.filter, stored.next, store));
+    Feed feed =
+        feeds.computeIfAbsent(place.feed, it -> new Feed(it, stored.filter, stored.next, store));
     var watch = new Watch(id, feed, place.start, stored);
     watch.attendedMillis = context.clockMillis;
     feed.watches.add(watch);
