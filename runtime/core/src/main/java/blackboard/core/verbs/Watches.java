@@ -590,9 +590,10 @@ final class Watches {
       if (context.clockMillis < poll.endMillis()) {
         return false;
       }
-      String why = "partition %d has not heard whether its run has ended; see cluster status".formatted(context.partition);
-      outgoing.answer(
-          poll.caller, new Refusal(Reply.Why.NOT_YET, why).reply);
+      String why =
+          "partition %d has not heard whether its run has ended; see cluster status"
+              .formatted(context.partition);
+      outgoing.answer(poll.caller, new Refusal(Reply.Why.NOT_YET, why).reply);
       return true;
     }
     var events = new ArrayList<byte[]>();
