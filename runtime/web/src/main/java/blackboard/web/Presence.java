@@ -114,9 +114,12 @@ final class Presence extends ChannelInboundHandlerAdapter {
     backlogAnsweredNanos = Math.min(backlogAnsweredNanos, now);
   }
 
-  /** What was sent at this time has drawn no reset. */
+  /**
+   * What was sent at this time has drawn no reset. After a long standstill that is not enough, as
+   * the client may have closed only its sending side.
+   */
   synchronized void seenAt(long nanos) {
-    seenNanos = Math.max(seenNanos, nanos);
+    if (!hasStoodStill()) seenNanos = Math.max(seenNanos, nanos);
   }
 
   /** Starts or stops reading. */

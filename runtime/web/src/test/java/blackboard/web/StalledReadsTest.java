@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.access.Need;
 import blackboard.wire.memory.Account;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Optional;
@@ -56,13 +58,45 @@ class StalledReadsTest {
         });
   }
 
+  /** The probes that keep the reads going show nothing about the sending side. */
+  @Test
+  void theWriteBehindThemIsNotMadeForAClientThatLeftMeanwhile() throws Exception {
+    var left = new CompletableFuture<Boolean>();
+    var writes = new AtomicInteger();
+    Routes routes =
+        new Routes()
+            .get(
+                "/read",
+                Need.ANY_TOKEN,
+                _ -> {
+                  if (begun.incrementAndGet() > 1) return Response.json("done").now();
+                  left.thenCompose(_ -> after(2200, "")).join();
+                  return after(500, "done");
+                })
+            .post("/write", Need.ANY_TOKEN, _ -> Response.json(writes.incrementAndGet()).now());
+    String read = READ.replace("x".repeat(1000), "x".repeat(100));
+    String write = read.replace("GET /read", "POST /write");
+    try (var server = start(routes);
+        var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      socket.getOutputStream().write((read.repeat(3000) + write.repeat(2000)).getBytes(US_ASCII));
+      socket.shutdownOutput();
+      left.complete(true);
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(writes).hasValue(0);
+  }
+
+  private static WebServer start(Routes routes) throws IOException {
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    var capacity = new Capacity(new Account(64 << 20), _ -> false, _ -> {});
+    return WebServer.start(options, routes, capacity);
+  }
+
   private static void assertAllAreServed(
       long unreadMillis, Supplier<CompletableFuture<Response>> read) throws Exception {
     Routes routes = new Routes().get("/read", Need.ANY_TOKEN, _ -> read.get());
-    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
-    var capacity = new Capacity(new Account(64 << 20), _ -> false, _ -> {});
     String all = READ.repeat(READS - 1) + READ.replace("Host:", "Connection: close\r\nHost:");
-    try (var server = WebServer.start(options, routes, capacity);
+    try (var server = start(routes);
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       Thread.startVirtualThread(
           new FutureTask<>(() -> {
