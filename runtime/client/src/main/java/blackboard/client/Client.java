@@ -162,13 +162,18 @@ public final class Client implements AutoCloseable {
     return links.isDisplaced();
   }
 
-  /** Whether the cluster has rejected this client's token for good. Any thread may ask. */
-  public boolean isBarred() {
-    return links.whyBarred().isPresent();
+  /** Why the cluster has rejected this client's token for good, if it has. Any thread may ask. */
+  public Optional<String> whyBarred() {
+    return links.whyBarred();
   }
 
   public boolean isClosed() {
     return closed;
+  }
+
+  /** Whether a space's name has passed to others since, by the map that this client last got. */
+  boolean hasChangedHandsSince(SpaceSpec earlier) {
+    return directory.known().orElseThrow().roll().spent().hasChangedHandsSince(earlier);
   }
 
   public Optional<SpaceSpec> knownSpec(int space) {

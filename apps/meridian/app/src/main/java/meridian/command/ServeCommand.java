@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs until it is killed, which loses nothing. */
+/** Runs until its token ends or it is killed, which loses nothing. */
 @Command(name = "serve", description = "Serve routes, traffic and the map over HTTP.")
 public final class ServeCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -138,8 +138,9 @@ public final class ServeCommand implements Callable<Integer> {
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, log, memory)) {
       System.out.println("Serving on " + service.url());
-      Thread.currentThread().join();
-      return 0;
+      throw new IOException(
+          "the cluster no longer accepts this service (%s); start it with a new token"
+              .formatted(service.ownTokenEnded().join()));
     }
   }
 }

@@ -406,6 +406,11 @@ public final class Service implements AutoCloseable {
     };
   }
 
+  /** Completes, with the reason, once the service's own token has ended and it can serve nobody. */
+  public CompletableFuture<String> ownTokenEnded() {
+    return tokens.map(it -> it.ownTokenEnded).orElseGet(CompletableFuture::new);
+  }
+
   @Override
   public void close() {
     tokens.ifPresent(TokenFeed::close);

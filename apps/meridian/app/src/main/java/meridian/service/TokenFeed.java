@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 final class TokenFeed implements AutoCloseable {
   private static final long ASK_MILLIS = 250;
 
+  /** Completes with the cluster's reason once it has rejected the service's own token. */
+  final CompletableFuture<String> ownTokenEnded = new CompletableFuture<>();
+
   private final Client client;
   private final Keyring keyring;
   private final long id = new SecureRandom().nextLong();
@@ -36,11 +39,12 @@ final class TokenFeed implements AutoCloseable {
 
   private void tick() {
     if (closed || client.isClosed()) return;
-    if (client.isBarred()) {
+    if (client.whyBarred().isPresent()) {
       // The service's own token is revoked, so it would never hear of another revocation.
       keyring.update(Grants.UNKNOWN);
       keyring.updateOwner(Optional.empty());
       closed = true;
+      ownTokenEnded.complete(client.whyBarred().orElseThrow());
       return;
     }
     client.network.schedule(ASK_MILLIS, this::tick);

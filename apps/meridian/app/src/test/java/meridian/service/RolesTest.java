@@ -248,6 +248,24 @@ class RolesTest {
     assertThat(statusAfter(List.of(200, 0), token, lookup)).isEqualTo(401);
   }
 
+  @Test
+  void aServiceWhoseOwnTokenEndsSaysSoAndExits() throws Exception {
+    Path own = folder.resolve("doomed");
+    Authority.prepareClientFolder(own, Credentials.load(folder.resolve("owner")));
+    Authority.writeToken(own, access.add("doomed", Role.WRITE, List.of("meridian")));
+    Files.copy(folder.resolve("owner/https.p12"), own.resolve("https.p12"));
+    Process doomed =
+        launch(
+            "meridian serve --port 0 --threads 2 --warm-up 0 --credentials doomed --cluster "
+                + node);
+    textAfter("Serving on ", doomed);
+
+    access.revoke("doomed", Duration.ofMinutes(1));
+    assertThat(doomed.waitFor(Duration.ofMinutes(1))).as("it has exited").isTrue();
+    assertThat(doomed.exitValue()).isEqualTo(1);
+    assertThat(doomed.inputReader().readAllAsString()).contains("revoked", "with a new token");
+  }
+
   private static int statusAfter(List<Integer> passing, String token, String request)
       throws InterruptedException {
     while (true) {

@@ -73,6 +73,6 @@ final class Leap {
     for (SpaceSpec spec : known.specs()) {
       highest = Math.max(highest, spec.firstVersion());
     }
-    return new SpentVersions(List.of(), highest + leaps * DROPS * SpentVersions.PER_SPACE);
+    return spent.forAllNames(highest + leaps * DROPS * SpentVersions.PER_SPACE);
   }
 }

@@ -44,15 +44,15 @@ public final class OperatorChanges {
     return switch (change) {
       case ControlRequest.CreateSpace create -> {
         Outcome created = create(create, create.name(), draft, loads);
-        TokenChanges.spaceCreated(create.name(), caller, draft);
+        TokenChanges.spaceCreated(((ControlReply.Deployed) created.reply()).spec(), caller, draft);
         yield created;
       }
       case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
       case ControlRequest.FinishRestore finish ->
-          finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
+          finishRestore(finish.space(), draft, spec -> TokenChanges.spaceRestored(spec.finalName(), draft));
       case ControlRequest.FinishRenamedRestore finish ->
           finishRestore(
-              finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
+              finish.space(), draft, spec -> TokenChanges.spaceCreated(spec, caller, draft));
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
@@ -239,7 +239,7 @@ public final class OperatorChanges {
     return create(create, name, draft, loads);
   }
 
-  private static Outcome finishRestore(int space, MapDraft draft, Consumer<String> settleTokens)
+  private static Outcome finishRestore(int space, MapDraft draft, Consumer<SpaceSpec> settleTokens)
       throws ControlRefusal {
     SpaceSpec old = spec(draft.map(), space);
     String name = old.finalName();
@@ -249,7 +249,7 @@ public final class OperatorChanges {
           Why.CONFLICT,
           "a space was dropped meanwhile that may have had the same versions; restore again");
     }
-    settleTokens.accept(name);
+    settleTokens.accept(old);
     return new Outcome(
         revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
   }
