@@ -1,6 +1,6 @@
 # A Meridian service went on after its own token had ended
 
-**Found** by a model's check of the tokens.
+**Found** by a model. It stood in the known issues without a test. 0.5.0 has the same code.
 
 **It shows** when the token of `meridian serve` is revoked. Callers got 503 with the advice to retry, for good, while `/health` said 200, so nothing restarted it.
 
