@@ -180,8 +180,8 @@ public final class Restore {
                       () ->
                           fill(client, spec, file, head.spec().partitions(), nothing)
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
-                              .thenCompose(all ->
-                                  finish(client, spec, head.spec()).thenApply(_ -> all))));
+                              .thenCompose(
+                                  all -> finish(client, spec, head.spec()).thenApply(_ -> all))));
         });
   }
 
@@ -318,7 +318,8 @@ public final class Restore {
 
   private static CompletableFuture<SpaceSpec> finish(
       Client client, SpaceSpec spec, SpaceSpec backedUp) {
-    boolean isAnothers = !backedUp.name().equals(spec.finalName()) || client.hasChangedHandsSince(backedUp);
+    boolean isAnothers =
+        !backedUp.name().equals(spec.finalName()) || client.hasChangedHandsSince(backedUp);
     boolean saysAnothers = isAnothers && client.level().isAtLeast(FormatLevel.V6);
     return client
         .change(token ->

@@ -5,7 +5,6 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Roll;
 import blackboard.wire.control.SpentVersions;
 import blackboard.wire.space.SpaceSpec;
-import java.util.List;
 
 /**
  * Takes a map past every number that lost entries can have given out. A client, or a node that is

@@ -49,7 +49,8 @@ public final class OperatorChanges {
       }
       case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
       case ControlRequest.FinishRestore finish ->
-          finishRestore(finish.space(), draft, spec -> TokenChanges.spaceRestored(spec.finalName(), draft));
+          finishRestore(
+              finish.space(), draft, spec -> TokenChanges.spaceRestored(spec.finalName(), draft));
       case ControlRequest.FinishRenamedRestore finish ->
           finishRestore(
               finish.space(), draft, spec -> TokenChanges.spaceCreated(spec, caller, draft));
