@@ -76,6 +76,39 @@ class IndexesTest {
     assertThat(script.await(space.readAll(red))).containsExactly(early, late);
   }
 
+  record Look(long id, long job) {}
+
+  /** Jobs lie in the first partition, and tasks of the second read them. */
+  record Looking() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.ranged(40);
+      var jobs = rules.table(Job.class, ids, Job::id);
+      jobs.index().on(Job::team).sortedBy(Job::due);
+      rules
+          .rule("look", rules.bag(Look.class, ids, Look::id))
+          .with(jobs.slot(Look::job))
+          .fire((_, _, _) -> {});
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anOrderedTakePassesNoMatchThatATaskHasReserved(int reserved) {
+    Script script = new Script(3, 2, new Looking());
+    List<Job> jobs = IntStream.range(0, 10).mapToObj(i -> new Job(i, "red", i)).toList();
+    script.await(script.space.write(jobs));
+    for (int round = 0; round < 40; round++) {
+      var looks = script.space.write(new Look(20, reserved));
+      var more = looks.thenCompose(_ -> script.space.write(new Look(21, reserved)));
+      script.runFor(round * Timeline.MILLIS / 4);
+      List<Job> taken = script.await(script.space.take(RED_BY_DUE, 3, Duration.ZERO));
+      assertThat(taken).isNotEmpty().isEqualTo(jobs.subList(0, taken.size()));
+      script.await(more);
+      script.await(script.space.write(taken));
+    }
+  }
+
   private static List<Job> jobs(int from, int end) {
     return IntStream.range(from, end)
         .mapToObj(i -> new Job(i, i % 3 == 0 ? "red" : "blue", i * 7919 % 100_003 - 50_000))

@@ -406,9 +406,13 @@ public final class Search {
         store,
         stretch.after(),
         row -> {
-          if (matches(store, row) && allowed.test(row)) {
+          boolean isMatch = matches(store, row);
+          if (isMatch && allowed.test(row)) {
             rows.add(row);
             bytes[0] += row.bytes().length;
+          } else if (isMatch && order != null) {
+            // No later match may pass this one.
+            return false;
           } else if ((missedBytes[0] += ROW_BYTES + row.bytes().length)
               > stretch.mostMissedBytes()) {
             last[0] = row;

@@ -67,8 +67,8 @@ record Turn(
   }
 
   /**
-   * Goes on with the first matches at keys that are free. If there are matches only at others, the
-   * call queues instead.
+   * Goes on with the first matches at keys that are free. If there are matches only at others, or
+   * the first in the search's order is, the call queues instead.
    */
   Outcome withMatches(Search search, Store store, int most, Function<List<Row>, Outcome> then) {
     int type = search.type.id();
