@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
+import blackboard.client.Match;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +72,51 @@ class InstantsTest {
     node.stepWallClock(100 * SECONDS);
     write(4, 50);
     assertThat(leftAfter(2)).containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneFastClockBringsNoInstantForward(boolean restarts) {
+    script = new Script(3, 6, new Offers(restarts));
+    LongStream.range(0, 20).forEach(id -> write(id, 60));
+    if (restarts) {
+      script.cluster.nodes().forEach(SimNode::kill);
+      script.cluster.nodes().forEach(SimNode::start);
+    }
+    script.cluster.nodes().getFirst().process().stepWallClock(600 * SECONDS);
+    assertThat(leftAfter(50)).hasSize(20);
+    assertThat(leftAfter(13)).isEmpty();
+  }
+
+  record Lapsed(long id) {}
+
+  record Archive() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var lapsed = rules.bag(Lapsed.class, ids, Lapsed::id);
+      rules
+          .rule("lapse", rules.bag(Offer.class, ids, Offer::id))
+          .at(Offer::end)
+          .fire((offer, out) -> out.emit(lapsed, new Lapsed(offer.id)));
+    }
+  }
+
+  @Test
+  void instantsComeWithoutTheControlGroup() {
+    script = Script.withVoters(Set.of(1, 2, 3), 6, 12, new Archive());
+    LongStream.range(0, 60).forEach(id -> write(id, 20));
+    script.runFor(2 * SECONDS);
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.cluster.nodes().stream().filter(node -> node.id() > 3).forEach(SimNode::start);
+    script.runFor(30 * SECONDS);
+    var reads =
+        LongStream.range(0, 60)
+            .mapToObj(id -> script.space.read(Match.of(Lapsed.class).at(id)))
+            .toList();
+    script.runFor(5 * SECONDS);
+    assertThat(reads)
+        .anyMatch(read -> read.state() == Future.State.SUCCESS && read.join().isPresent());
   }
 
   record Change(long item, long price, Instant from) {}

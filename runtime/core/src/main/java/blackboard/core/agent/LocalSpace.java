@@ -41,6 +41,7 @@ final class LocalSpace implements Surroundings {
   private final LeftOutBags leftOut;
   private final OldStateBudget oldStates;
   private final Supplier<FormatLevel> level;
+  private final AgreedClock clock;
   private final Runnable wake;
   private final Quota quota;
   private final SpaceDelays delays = new SpaceDelays();
@@ -50,6 +51,7 @@ final class LocalSpace implements Surroundings {
 
   private volatile Optional<Loaded> loaded = Optional.empty();
   private volatile List<Placement> placements = List.of();
+  private volatile boolean waitsForInstants;
   private SpaceSpec wanted;
   private boolean loading;
   private int retries;
@@ -81,6 +83,7 @@ final class LocalSpace implements Surroundings {
       LeftOutBags leftOut,
       OldStateBudget oldStates,
       Supplier<FormatLevel> level,
+      AgreedClock clock,
       Runnable wake) {
     wanted = spec;
     this.config = config;
@@ -89,6 +92,7 @@ final class LocalSpace implements Surroundings {
     this.leftOut = leftOut;
     this.oldStates = oldStates;
     this.level = level;
+    this.clock = clock;
     this.wake = wake;
     quota = new Quota(parts.memory());
     skippedBeforeNanos = parts.skippedNanos().getAsLong();
@@ -203,6 +207,9 @@ final class LocalSpace implements Surroundings {
   }
 
   private void publish(SpaceSpec spec, Schema schema) {
+    if (schema.rules().stream().anyMatch(rule -> rule.epochMillis() != null)) {
+      waitsForInstants = true;
+    }
     loaded =
         Optional.of(
             loaded.map(last -> last.with(spec, schema)).orElseGet(() -> new Loaded(spec, schema)));
@@ -291,8 +298,13 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public long epochMillis() {
-    return parts.network().epochMillis()
-        + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
+    long now = waitsForInstants ? clock.epochMillis() : parts.network().epochMillis();
+    return now + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
+  }
+
+  /** Its partitions, if they need the {@link AgreedClock}. */
+  List<Placement> waitingForInstants() {
+    return waitsForInstants ? placements : List.of();
   }
 
   @Override

@@ -71,6 +71,7 @@ final class Replicas {
   private final OldStateBudget oldStates;
   private final LoadMeter meter;
   private final MapFeed feed;
+  private final AgreedClock clock;
   private final LoneVoters loneVoters;
   private final SavedPins savedPins;
   private final TreeMap<Group, Replica> open = new TreeMap<>();
@@ -106,6 +107,7 @@ final class Replicas {
     this.parts = parts;
     this.host = host;
     this.calls = calls;
+    clock = new AgreedClock(self, parts.network(), calls, feed::map);
     this.jars = jars;
     this.meter = meter;
     this.feed = feed;
@@ -212,7 +214,11 @@ final class Replicas {
                     new LeftOutBags(id, parts, calls, jars),
                     oldStates,
                     () -> feed.map().level(),
-                    () -> groupsOf(id).forEach(host::wake)));
+                    clock,
+                    () -> {
+                      renewClock();
+                      groupsOf(id).forEach(host::wake);
+                    }));
     var partition = new Partition(group, spec, space);
     partition.pinAgain(savedPins.take(group));
     meter.add(group, partition, space);
@@ -360,6 +366,7 @@ final class Replicas {
   void beat() {
     loneVoters.beat();
     spaces.values().forEach(LocalSpace::beat);
+    renewClock();
     noteSolitude();
     reviewMoves();
     reportGivenUp();
@@ -560,5 +567,13 @@ final class Replicas {
             loneVoters.problem().stream(),
             spaces.values().stream().flatMap(space -> space.problem().stream()))
         .toList();
+  }
+
+  private void renewClock() {
+    clock.renew(
+        spaces.values().stream()
+            .flatMap(space -> space.waitingForInstants().stream())
+            .filter(placement -> placement.holds(self))
+            .toList());
   }
 }

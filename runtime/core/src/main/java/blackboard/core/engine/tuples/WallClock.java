@@ -17,6 +17,9 @@ public final class WallClock {
   /** It stays this far behind, so that the jitter of readings is not taken for steps. */
   private static final long SLACK_MILLIS = 2;
 
+  /** A reading centuries ago, by a node that does not know the time yet. */
+  public static final long UNKNOWN_MILLIS = -(1L << 44);
+
   private static final int MOST_SETTINGS = 64;
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
 
@@ -32,10 +35,16 @@ public final class WallClock {
   /** Takes readings of both clocks, and returns whether the times of instants have changed. */
   public boolean set(long epochMillis, long clockMillis, Store store) {
     long lead = epochMillis - clockMillis - offsetMillis;
+    boolean isUnknown = epochMillis < UNKNOWN_MILLIS / 2;
     if (offsets.isEmpty()) {
       settingsIn(store).forEach(it -> offsets.put(it.row(), MILLIS.decode(it.bytes())));
       isInUse |= !offsets.isEmpty();
-    } else if (lead >= 0 && lead <= 2 * SLACK_MILLIS) {
+      if (isUnknown && !offsets.isEmpty()) {
+        // The last leader's setting is never early, and keeps the instants that have come.
+        offsetMillis = offsets.lastEntry().getValue();
+        return true;
+      }
+    } else if (isUnknown || (lead >= 0 && lead <= 2 * SLACK_MILLIS)) {
       return false;
     }
     offsetMillis += lead - SLACK_MILLIS;

@@ -1,0 +1,136 @@
+package blackboard.core.agent;
+
+import blackboard.core.engine.tuples.WallClock;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Network;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Placement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The time by which rules with {@code at} fire: this node's wall clock, unless that is ahead of the
+ * middle one of its own and the control group's. A timer that has fired cannot be taken back, so of
+ * two clocks the slower counts, and the time is unknown until another node has been heard.
+ */
+final class AgreedClock {
+  private static final long ASK_MILLIS = 5000;
+
+  /** Clocks that differ by less agree. */
+  private static final long SLACK_MILLIS = 250;
+
+  /** An offset is a wall clock less this node's monotonic one. */
+  private static final long UNHEARD = WallClock.UNKNOWN_MILLIS;
+
+  /** In place of an offset, where there is nobody to ask. */
+  private static final long ALONE = Long.MAX_VALUE;
+
+  private final int self;
+  private final Network network;
+  private final AgentCalls calls;
+  private final Supplier<ClusterMap> map;
+  private final Map<Integer, Long> offsets = new HashMap<>();
+  private final Set<Integer> awaited = new HashSet<>();
+  private volatile long agreedOffset = UNHEARD;
+  private boolean mayLeadAlone;
+  private boolean hasMissedAnswer;
+  private long dueMillis = Long.MIN_VALUE;
+
+  AgreedClock(int self, Network network, AgentCalls calls, Supplier<ClusterMap> map) {
+    this.self = self;
+    this.network = network;
+    this.calls = calls;
+    this.map = map;
+  }
+
+  /** Any thread may call it. */
+  long epochMillis() {
+    long own = network.epochMillis();
+    long offset = agreedOffset;
+    if (offset == ALONE || !mayAsk()) {
+      return own;
+    }
+    long agreed = steadyMillis() + offset;
+    return own <= agreed + SLACK_MILLIS ? own : agreed;
+  }
+
+  private boolean mayAsk() {
+    ClusterMap now = map.get();
+    return now.level().isAtLeast(FormatLevel.V6) && now.members().size() > 1;
+  }
+
+  /** Asks other nodes if that is due, given this node's partitions that have such rules. */
+  void renew(List<Placement> waiting) {
+    if (waiting.isEmpty() || !mayAsk()) {
+      return;
+    }
+    mayLeadAlone = waiting.stream().anyMatch(it -> it.replicas().equals(List.of(self)));
+    Set<Integer> peers = peers(waiting);
+    offsets.keySet().retainAll(peers);
+    if (peers.isEmpty()) {
+      agreedOffset = ALONE;
+    } else if (steadyMillis() >= dueMillis || ownOffset() - SLACK_MILLIS > agreedOffset) {
+      dueMillis = steadyMillis() + ASK_MILLIS;
+      peers.forEach(this::ask);
+    }
+  }
+
+  /** Partitions work without the control group, and a leader always reaches a partner. */
+  private Set<Integer> peers(List<Placement> waiting) {
+    Set<Integer> peers = new TreeSet<>(map.get().control().replicas());
+    peers.remove(self);
+    if (peers.isEmpty() || (hasMissedAnswer && peers.stream().noneMatch(offsets::containsKey))) {
+      waiting.forEach(placement -> peers.addAll(placement.holders()));
+      peers.remove(self);
+    }
+    return peers;
+  }
+
+  private void ask(int node) {
+    if (!awaited.add(node)) {
+      return;
+    }
+    long askedMillis = steadyMillis();
+    calls.node(
+        node,
+        new NodeRequest.GetWallClock(),
+        reply -> {
+          awaited.remove(node);
+          if (reply instanceof NodeReply.WallClock(long millis)) {
+            // It was read at some time during the call, so a slow answer is no sign of a slow
+            // clock.
+            offsets.put(
+                node, Math.clamp(ownOffset(), millis - steadyMillis(), millis - askedMillis));
+          } else {
+            hasMissedAnswer = true;
+          }
+          agree();
+        });
+  }
+
+  private void agree() {
+    if (!offsets.isEmpty()) {
+      List<Long> all =
+          Stream.concat(Stream.of(ownOffset()), offsets.values().stream()).sorted().toList();
+      agreedOffset = all.get((all.size() - 1) / 2);
+    } else if (mayLeadAlone) {
+      agreedOffset = ALONE;
+    }
+  }
+
+  private long ownOffset() {
+    return network.epochMillis() - steadyMillis();
+  }
+
+  private long steadyMillis() {
+    return network.nanos() / 1_000_000;
+  }
+}
