@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * The time by which rules with {@code at} fire: this node's wall clock, unless that is ahead of the
- * middle one of its own and the control group's. A timer that has fired cannot be taken back, so of
+ * middle one of its own and its partners'. A timer that has fired cannot be taken back, so of
  * two clocks the slower counts, and the time is unknown until another node has been heard.
  */
 final class AgreedClock {
@@ -41,7 +41,6 @@ final class AgreedClock {
   private final Set<Integer> awaited = new HashSet<>();
   private volatile long agreedOffset = UNHEARD;
   private boolean mayLeadAlone;
-  private boolean hasMissedAnswer;
   private long dueMillis = Long.MIN_VALUE;
 
   AgreedClock(int self, Network network, AgentCalls calls, Supplier<ClusterMap> map) {
@@ -83,14 +82,14 @@ final class AgreedClock {
     }
   }
 
-  /** Partitions work without the control group, and a leader always reaches a partner. */
+  /** A leader always reaches a partner. It takes two other clocks to outvote a slow one. */
   private Set<Integer> peers(List<Placement> waiting) {
-    Set<Integer> peers = new TreeSet<>(map.get().control().replicas());
-    peers.remove(self);
-    if (peers.isEmpty() || (hasMissedAnswer && peers.stream().noneMatch(offsets::containsKey))) {
-      waiting.forEach(placement -> peers.addAll(placement.holders()));
-      peers.remove(self);
+    Set<Integer> peers = new TreeSet<>();
+    waiting.forEach(placement -> peers.addAll(placement.holders()));
+    if (peers.size() < 3) {
+      peers.addAll(map.get().control().replicas());
     }
+    peers.remove(self);
     return peers;
   }
 
@@ -110,7 +109,7 @@ final class AgreedClock {
             offsets.put(
                 node, Math.clamp(ownOffset(), millis - steadyMillis(), millis - askedMillis));
           } else {
-            hasMissedAnswer = true;
+            offsets.remove(node);
           }
           agree();
         });
@@ -121,7 +120,7 @@ final class AgreedClock {
       List<Long> all =
           Stream.concat(Stream.of(ownOffset()), offsets.values().stream()).sorted().toList();
       agreedOffset = all.get((all.size() - 1) / 2);
-    } else if (mayLeadAlone) {
+    } else if (mayLeadAlone && awaited.isEmpty()) {
       agreedOffset = ALONE;
     }
   }

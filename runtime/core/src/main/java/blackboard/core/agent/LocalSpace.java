@@ -298,7 +298,8 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public long epochMillis() {
-    long now = waitsForInstants ? clock.epochMillis() : parts.network().epochMillis();
+    // Until its program is loaded, any space may have such rules.
+    long now = loaded.isEmpty() || waitsForInstants ? clock.epochMillis() : parts.network().epochMillis();
     return now + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
   }
 

@@ -21,6 +21,10 @@ public final class WallClock {
   public static final long UNKNOWN_MILLIS = -(1L << 44);
 
   private static final int MOST_SETTINGS = 64;
+
+  /** Drift and jitter make many settings that differ by less, and must not crowd out the rest. */
+  private static final long MERGED_WITHIN_MILLIS = 50;
+
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
 
   /** How far the wall clock was ahead, by the time of each setting. */
@@ -44,16 +48,34 @@ public final class WallClock {
         offsetMillis = offsets.lastEntry().getValue();
         return true;
       }
-    } else if (isUnknown || (lead >= 0 && lead <= 2 * SLACK_MILLIS)) {
+    } else if ((isUnknown && isInUse) || (lead >= 0 && lead <= 2 * SLACK_MILLIS)) {
       return false;
     }
     offsetMillis += lead - SLACK_MILLIS;
     offsets.put(clockMillis, offsetMillis);
     unsavedFromMillis = Math.min(unsavedFromMillis, clockMillis);
     if (offsets.size() > MOST_SETTINGS) {
-      offsets.pollFirstEntry();
+      forgetOne();
     }
     return true;
+  }
+
+  /** Merges two close settings, or else drops the oldest. Neither brings an instant forward. */
+  private void forgetOne() {
+    List<Long> times = List.copyOf(offsets.keySet());
+    for (int i = 1; i < times.size() - 2; i++) {
+      long before = offsets.get(times.get(i - 1));
+      long first = offsets.get(times.get(i));
+      long second = offsets.get(times.get(i + 1));
+      // The step before shows what earlier merges have added up to.
+      if (Math.abs(first - before) + Math.abs(second - first) <= MERGED_WITHIN_MILLIS) {
+        offsets.put(times.get(i), Math.min(first, second));
+        offsets.remove(times.get(i + 1));
+        unsavedFromMillis = Math.min(unsavedFromMillis, times.get(i));
+        return;
+      }
+    }
+    offsets.pollFirstEntry();
   }
 
   /** Called for each entry, so that no run is admitted by a setting that a new leader lacks. */
