@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# An incident and a speed have a ttl of five minutes. The node then restarts with a clock that is
-# ten minutes fast, which needs Debian's faketime. Passes if both still hold 15 s later.
+# An incident and a speed have a ttl of five minutes. The only node then restarts with a clock
+# that is ten minutes fast, which needs Debian's faketime. Passes if both still hold 15 s later.
 # CONTROL=1 leaves its clock right.
 
 import os
