@@ -299,7 +299,8 @@ final class LocalSpace implements Surroundings {
   @Override
   public long epochMillis() {
     // Until its program is loaded, any space may have such rules.
-    long now = loaded.isEmpty() || waitsForInstants ? clock.epochMillis() : parts.network().epochMillis();
+    long now =
+        loaded.isEmpty() || waitsForInstants ? clock.epochMillis() : parts.network().epochMillis();
     return now + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
   }
 
