@@ -63,10 +63,11 @@ public final class WallClock {
   /** Merges two close settings, or else drops the oldest. Neither brings an instant forward. */
   private void forgetOne() {
     List<Long> times = List.copyOf(offsets.keySet());
+    List<Long> leads = List.copyOf(offsets.values());
     for (int i = 1; i < times.size() - 2; i++) {
-      long before = offsets.get(times.get(i - 1));
-      long first = offsets.get(times.get(i));
-      long second = offsets.get(times.get(i + 1));
+      long before = leads.get(i - 1);
+      long first = leads.get(i);
+      long second = leads.get(i + 1);
       // The step before shows what earlier merges have added up to.
       if (Math.abs(first - before) + Math.abs(second - first) <= MERGED_WITHIN_MILLIS) {
         offsets.put(times.get(i), Math.min(first, second));
