@@ -176,6 +176,11 @@ public final class Client implements AutoCloseable {
     return directory.known().orElseThrow().roll().spent().hasChangedHandsSince(earlier);
   }
 
+  /** The newest map that this client has heard of. Any thread may ask, and none waits. */
+  public Optional<ClusterMap> knownMap() {
+    return directory.known();
+  }
+
   public Optional<SpaceSpec> knownSpec(int space) {
     return directory.known().flatMap(map -> map.space(space)).map(ClusterMap.Space::spec);
   }

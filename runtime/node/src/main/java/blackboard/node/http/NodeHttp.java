@@ -257,6 +257,7 @@ public final class NodeHttp implements AutoCloseable {
             room ->
                 spaces.use(
                     call.path("space"),
+                    call.grant().orElseThrow(),
                     call.executor(),
                     open ->
                         verb.apply(

@@ -9,6 +9,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.node.data.TupleJson;
+import blackboard.wire.access.Grant;
 import blackboard.wire.control.ClusterMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -52,7 +54,8 @@ final class OpenSpaces {
    * made again if the cluster has a newer program, or another space of that name.
    */
   <T> CompletableFuture<T> use(
-      String name, Executor thread, Function<Open, CompletableFuture<T>> request) {
+      String name, Grant grant, Executor thread, Function<Open, CompletableFuture<T>> work) {
+    Function<Open, CompletableFuture<T>> request = open -> work.apply(admitted(grant, open));
     return open(name, thread)
         .thenCompose(open ->
             completedFuture(open)
@@ -63,6 +66,18 @@ final class OpenSpaces {
                             again
                                 ? load(name, thread).thenCompose(request)
                                 : failedFuture(failure))));
+  }
+
+  /** A token is judged by a space's name, which another space may have taken since. */
+  private Open admitted(Grant grant, Open open) {
+    Predicate<ClusterMap> hasBoth =
+        map -> map.space(open.spec().id()).isPresent() && map.grants().all().contains(grant);
+    if (grant.equals(Grant.OWNER)
+        || nodesMap.get().filter(hasBoth).isPresent()
+        || client.knownMap().filter(hasBoth).isPresent()) {
+      return open;
+    }
+    throw new Refused(Reason.UNAVAILABLE, "the space or the token has just changed; try again");
   }
 
   private CompletableFuture<Boolean> mayBeOutdated(Open open, Throwable failure) {

@@ -10,11 +10,17 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.program.ProgramJar;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Role;
+import blackboard.wire.access.Token;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +49,7 @@ class OpenSpacesTest {
     spaces
         .use(
             "users",
+            Grant.OWNER,
             Runnable::run,
             open -> open.space().write(open.json().tuples("User", json.getBytes(UTF_8))))
         .join();
@@ -77,6 +84,34 @@ class OpenSpacesTest {
 
       write(spaces, "{\"id\":2}");
       assertThat(cluster.space("users").count(Match.of("User"))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aNodeWhoseMapIsBehindKeepsADroppedSpacesTokenFromItsNamesake() throws IOException {
+    try (Embedded node = Embedded.start()) {
+      Blackboard cluster = node.client();
+      deploy(cluster, "long id");
+      var team = new Grant("team", Role.READ, List.of("users"), Token.digest("secret"));
+      var all = new Grant("all", Role.READ, List.of(), Token.digest("other"));
+      for (Grant grant : List.of(team, all)) {
+        cluster.client().change(id -> new ControlRequest.AddToken(id, grant)).join();
+      }
+      ClusterMap old = cluster.client().currentMap().join();
+      var spaces = new OpenSpaces(cluster.client());
+      spaces.trust(() -> Optional.of(old));
+      Function<Grant, Long> countAs =
+          grant ->
+              spaces
+                  .use("users", grant, Runnable::run, open -> open.space().count(Match.of("User")))
+                  .join();
+      assertThat(countAs.apply(team)).isZero();
+      cluster.drop("users");
+      deploy(cluster, "long id");
+      write(spaces, "{\"id\":1}");
+
+      assertThat(countAs.apply(all)).isEqualTo(1);
+      assertThatThrownBy(() -> countAs.apply(team)).hasMessageContaining("has just changed");
     }
   }
 
