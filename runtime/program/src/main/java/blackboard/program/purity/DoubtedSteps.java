@@ -74,6 +74,7 @@ public final class DoubtedSteps {
       to.loadLocal(kindOf(type), local);
       if (!changed.get(local - first) || type.isPrimitive()) continue;
       if (step instanceof InvokeInstruction && step.opcode() != Opcode.INVOKESPECIAL) {
+        if (mayGiveElement(step)) to.dup().invokestatic(SHARED, "requireOwnOrFixedElements", OF_ONE);
         int tried = spareLocal++;
         to.loadConstant(type)
             .invokestatic(SHARED, "copyIfShared", MethodTypeDesc.of(CD_Object, CD_Object, CD_Class))
@@ -104,6 +105,12 @@ public final class DoubtedSteps {
     return (step instanceof InvokeDynamicInstruction || step instanceof InvokeInstruction)
         && MemberRef.usedBy(step).stream()
             .anyMatch(it -> it.name().matches("(remove|poll|retain|clear).*"));
+  }
+
+  /** A removal gives one only if it has made a change, and then it fails. */
+  private static boolean mayGiveElement(Instruction step) {
+    return MemberRef.usedBy(step).stream()
+        .anyMatch(it -> !it.name().matches("(add|remove(?!If)|poll|retain).*|clear|putAll"));
   }
 
   private static boolean givesObject(Instruction step) {

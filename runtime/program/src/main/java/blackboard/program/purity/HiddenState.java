@@ -292,7 +292,9 @@ final class HiddenState {
       }
       if (element instanceof InvokeInstruction call) {
         overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
-        sharedResult |= call.name().equalsString("next") && givers.operands(call).get(0);
+        boolean isSharedItem = call.name().equalsString("next") && givers.operands(call).get(0);
+        if (overShared || isSharedItem) views.add(new Site(entry.method(), index - 1));
+        sharedResult |= isSharedItem;
         boolean isSupplied = call.type().stringValue().contains("/function/");
         sharedResult |=
             followsDefaults

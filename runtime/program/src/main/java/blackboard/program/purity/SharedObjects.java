@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -145,9 +146,16 @@ public final class SharedObjects {
   }
 
   public static void addView(@Nullable Object view, Object of) {
-    if (view != null && contains(of) && (view instanceof Collection || view instanceof Map)) {
-      add(view);
-    }
+    if (view != null && isView(view) && contains(of)) add(view);
+  }
+
+  /** Most maps keep their entries, but these two make new ones for each iterator. */
+  private static boolean isView(Object object) {
+    Class<?> host = object.getClass().getNestHost();
+    return object instanceof Collection
+        || object instanceof Map
+        || host == EnumMap.class
+        || host == IdentityHashMap.class;
   }
 
   public static void requireOwn(@Nullable Object object) {
@@ -171,11 +179,55 @@ public final class SharedObjects {
     return copy;
   }
 
+  /**
+   * For a call that may give an element to its caller or to a function. A copy has the same
+   * elements as its original, so it would not protect them.
+   */
+  public static void requireOwnOrFixedElements(@Nullable Object object)
+      throws IllegalAccessException {
+    if (object == null || !contains(object)) return;
+    var unread = new ArrayList<@Nullable Object>(elementsOf(object));
+    Set<Object> read = Collections.newSetFromMap(new IdentityHashMap<>());
+    while (!unread.isEmpty()) {
+      Object part = unread.removeLast();
+      if (part == null || isPlainValue(part) || !read.add(part)) continue;
+      if (part.getClass().getName().startsWith("java.util.ImmutableCollections$")) {
+        unread.addAll(elementsOf(part));
+      } else if (part instanceof Record || part instanceof Optional) {
+        unread.addAll(partsOf(part));
+      } else {
+        throw refusal();
+      }
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality")
   public static void requireUnchanged(@Nullable Object object, @Nullable Object tried) {
-    if (object != tried && !Objects.deepEquals(contentOf(object), contentOf(tried))) {
-      throw refusal();
+    if (object == tried) return;
+    if (object == null || tried == null || !isContainer(object)) {
+      if (!Objects.deepEquals(object, tried)) throw refusal();
+      return;
     }
+    List<@Nullable Object> before = elementsOf(object);
+    List<@Nullable Object> after = elementsOf(tried);
+    if (before.size() != after.size()) throw refusal();
+    for (int i = 0; i < before.size(); i++) {
+      Object was = before.get(i);
+      Object is = after.get(i);
+      // An equal list is another list: the task may go on to change it, and expect to find it here.
+      if (was != is && !(was != null && isPlainValue(was) && was.equals(is))) throw refusal();
+    }
+  }
+
+  /** Whether it never changes, and an equal one can take its place. */
+  private static boolean isPlainValue(Object object) {
+    return object instanceof String
+        || object instanceof Boolean
+        || object instanceof Character
+        || object instanceof Enum
+        || object instanceof UUID
+        || object.getClass().getPackageName().equals("java.time")
+        || (object instanceof Number && object.getClass().getClassLoader() == null);
   }
 
   @SuppressWarnings("JdkObsolete")
@@ -202,12 +254,19 @@ public final class SharedObjects {
     };
   }
 
-  private static @Nullable Object contentOf(@Nullable Object object) {
-    return switch (object) {
-      case Collection<?> items -> items.toArray();
-      case Map<?, ?> map -> new Object[] {map.keySet().toArray(), map.values().toArray()};
-      case null, default -> object;
-    };
+  /** Those of a map are its keys and its values. */
+  private static List<@Nullable Object> elementsOf(Object object) {
+    var elements = new ArrayList<@Nullable Object>();
+    switch (object) {
+      case Object[] array -> elements.addAll(Arrays.asList(array));
+      case Collection<?> items -> elements.addAll(items);
+      case Map<?, ?> map -> {
+        elements.addAll(map.keySet());
+        elements.addAll(map.values());
+      }
+      default -> {}
+    }
+    return elements;
   }
 
   /** The same exception as from a constant that cannot be changed at all. */

@@ -30,7 +30,24 @@ class SharedDefaultsTest {
       static void requireUntouched(Cart captured) {
         if (EMPTY.items().size() + ITEMS.size() + captured.items().size() + ZERO.n + ZERO.sums[0]
             + ZERO.byId.get(1L) + ZERO.byId.size() != 2) throw new IllegalStateException("leaked");
+        if (STOCK.lists.get(1L).size() + STOCK.arrays.get(1L)[0] + STOCK.rows.get(0)[0]
+            + STOCK.carts.get(1L).items().size() + STOCK.nested.get(1L).get(0)[0]
+            + STOCK.byMode.get(Mode.OWN) != 0) throw new IllegalStateException("leaked");
       }
+      static class Stock {
+        Map<Long, List<Long>> lists = new TreeMap<>(Map.of(1L, new ArrayList<>()));
+        Map<Long, List<Long>> frozen = new TreeMap<>(Map.of(1L, List.of()));
+        Map<Long, long[]> arrays = new TreeMap<>(Map.of(1L, new long[1]));
+        Map<Long, List<long[]>> nested = new TreeMap<>(Map.of(1L, List.of(new long[1])));
+        Map<Long, Cart> carts = new TreeMap<>(Map.of(1L, fresh()));
+        Map<Long, Job> jobs = new TreeMap<>(Map.of(1000L, new Job(1)));
+        Map<Long, Long> counts = new TreeMap<>(Map.of(1000L, 1000L));
+        List<long[]> rows = new ArrayList<>(List.of(new long[1]));
+        long[][] grid = new long[1][1];
+        Map<Mode, Long> byMode = new EnumMap<>(Map.of(Mode.OWN, 0L));
+      }
+      static final Stock STOCK = new Stock();
+      static Stock stock(boolean own) { return Optional.ofNullable(own ? new Stock() : null).orElse(STOCK); }
       static final Tally ZERO = new Tally();
       static Tally tally(boolean own) { return Optional.ofNullable(own ? new Tally() : null).orElse(ZERO); }
       static final List<Long> NO_ITEMS = List.of();
@@ -228,6 +245,44 @@ class SharedDefaultsTest {
       })
   void aRuleThatDoesNotSpareItFails(String change) {
     assertFailsAndLeavesNothing("Cart c = slot.orElse(EMPTY); " + change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s.lists.computeIfAbsent(1L, k -> new ArrayList<>()).add(1L);",
+        "s.lists.compute(1L, (k, v) -> { v.add(1L); return v; });",
+        "s.lists.computeIfPresent(1L, (k, v) -> { v.add(1L); return v; });",
+        "s.lists.merge(1L, List.of(1L), (x, y) -> { x.addAll(y); return x; });",
+        "s.lists.replaceAll((k, v) -> { v.add(1L); return v; });",
+        "s.lists.putIfAbsent(1L, new ArrayList<>()).add(1L);",
+        "s.lists.put(1L, new ArrayList<>());",
+        "s.lists.putAll(Map.of(1L, new ArrayList<>()));",
+        "s.frozen.put(1L, new ArrayList<>());",
+        "s.arrays.computeIfAbsent(1L, k -> new long[1])[0]++;",
+        "s.nested.computeIfAbsent(1L, k -> List.of()).get(0)[0]++;",
+        "s.carts.computeIfAbsent(1L, k -> fresh()).items().add(1L);",
+        "s.rows.replaceAll(row -> { row[0]++; return row; });",
+        "s.rows.removeIf(row -> row[0]++ > 5);",
+        "s.rows.set(0, new long[1]);",
+        "Arrays.fill(s.grid, new long[1]);",
+        "for (var entry : s.byMode.entrySet()) entry.setValue(1L);"
+      })
+  void aChangeToAPartFailsUnlessItIsTheTasksOwn(String change) {
+    assertFailsAndLeavesNothing("var s = stock(false); " + change);
+    assertSound("var s = stock(true); " + change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s.lists.remove(2L); s.rows.addAll(List.of());",
+        "s.frozen.computeIfAbsent(1L, k -> List.of());",
+        "s.jobs.putIfAbsent(1000L, j); s.counts.put(1000L, 1000L);",
+        "for (var entry : s.byMode.entrySet()) if (entry.getValue() > 0) entry.setValue(0L);"
+      })
+  void aRuleThatSparesThePartsRuns(String change) {
+    assertSound("var s = stock(false); " + change);
   }
 
   @ParameterizedTest
