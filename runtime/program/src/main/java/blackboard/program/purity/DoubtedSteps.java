@@ -74,7 +74,8 @@ public final class DoubtedSteps {
       to.loadLocal(kindOf(type), local);
       if (!changed.get(local - first) || type.isPrimitive()) continue;
       if (step instanceof InvokeInstruction && step.opcode() != Opcode.INVOKESPECIAL) {
-        if (mayGiveElement(step)) to.dup().invokestatic(SHARED, "requireOwnOrFixedElements", OF_ONE);
+        if (mayGiveElement(step))
+          to.dup().invokestatic(SHARED, "requireOwnOrFixedElements", OF_ONE);
         int tried = spareLocal++;
         to.loadConstant(type)
             .invokestatic(SHARED, "copyIfShared", MethodTypeDesc.of(CD_Object, CD_Object, CD_Class))
