@@ -14,6 +14,7 @@ import blackboard.client.typing.Types;
 import blackboard.client.writes.Writes;
 import blackboard.program.Discards;
 import blackboard.program.Layout;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Retries and discards parked tasks. */
 public final class Unparking {
@@ -33,12 +35,17 @@ public final class Unparking {
   private final Partitions partitions;
   private final Types types;
   private final DiscardCheck check;
+  private final PartitionTable table;
+
+  /** All parts of the call wait for the same one. */
+  private @Nullable CompletableFuture<Reply.Version> freshRun;
 
   public Unparking(AsyncSpace space, Types types) {
     this.space = space;
     this.partitions = space.open.partitions;
     this.types = types;
     this.check = new DiscardCheck(space, types);
+    this.table = Layout.tableOf(types.spec);
   }
 
   public CompletableFuture<Long> unpark(Optional<String> id, boolean discard) {
@@ -191,7 +198,16 @@ public final class Unparking {
 
   private CompletableFuture<Reply.Unparked> send(
       int partition, Function<RequestId, Request.Change> change) {
-    return partitions.change(
-        partition, space.whileWanted(change), Reply.Unparked.class, space.timeoutMillis);
+    return afterEarlierWrites(partition)
+        .thenCompose(_ ->
+            partitions.change(
+                partition, space.whileWanted(change), Reply.Unparked.class, space.timeoutMillis));
+  }
+
+  /** A later tier acts at its own next run, but keeps confirmed writes for the first tier's. */
+  private CompletableFuture<?> afterEarlierWrites(int partition) {
+    if (table.tierOf(partition) == 0) return completedFuture(true);
+    if (freshRun == null) freshRun = space.freshVersion();
+    return freshRun;
   }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -51,6 +52,9 @@ public final class Ledger {
 
   /** By receiver. */
   private final Map<Integer, Due> dues = new TreeMap<>();
+
+  /** By run, a time before the first client's write for it was saved here. */
+  private final NavigableMap<Long, Long> beforeWrites = new TreeMap<>();
 
   private List<Ending> endings;
 
@@ -143,7 +147,12 @@ public final class Ledger {
     context.logicalTime = Math.max(context.logicalTime, earliestTime(next));
     boolean admits = next.nextRun() > phase.nextRun();
     if (admits) {
-      admittedMillis = context.clockMillis;
+      // What fell due after a write must not get ahead of it.
+      beforeWrites.headMap(next.nextRun()).clear();
+      admittedMillis =
+          Math.max(
+              admittedMillis,
+              beforeWrites.values().stream().reduce(context.clockMillis, Math::min));
       admitBelow = context.nextNumber;
     }
     phase = next;
@@ -171,6 +180,21 @@ public final class Ledger {
     deferred = Balance.ZERO;
     deferredStage = Report.NO_STAGE;
     dues.clear();
+    beforeWrites.clear();
+  }
+
+  /** Notes that a client's write is being saved for a run. */
+  public void noteWrite(long run) {
+    beforeWrites.putIfAbsent(run, context.clockMillis - 1);
+  }
+
+  /** The same for one that an earlier leader saved. Its time is not stored. */
+  public void noteInheritedWrite(long run) {
+    beforeWrites.put(run, admittedMillis);
+  }
+
+  public boolean hasWriteFor(long run) {
+    return beforeWrites.containsKey(run);
   }
 
   /** Raises the counts of chunks to and from a partition, without counting those in between. */

@@ -9,7 +9,7 @@ import blackboard.wire.codec.Codec;
 /**
  * The one row of a partition that every entry rewrites.
  *
- * @param admittedMillis when the present run was admitted; later timers wait for the next
+ * @param admittedMillis the time as of which the present run was admitted; later timers wait
  * @param admitBelow the inbox rows with lower numbers belong to the present run
  * @param unsettled the balance of all chunks
  * @param late the balance of the chunks of earlier versions

@@ -49,7 +49,7 @@ final class RunAdmission implements Receivers.Doorstep {
     if (isWritten) {
       // Its sender may have heard of the level first.
       context.raiseLevel(FormatLevel.V6);
-      Inbox.file(new Edit.Add(parcels), run, context);
+      Inbox.file(new Edit.Add(parcels), run, context, ledger);
     } else {
       context.store.put(
           Trees.INBOX, keyOf(run), from, sequence, Edit.CODEC.encode(new Edit.Arrive(parcels)));

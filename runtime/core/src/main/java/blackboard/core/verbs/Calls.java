@@ -108,7 +108,7 @@ public final class Calls implements Audience {
     watches = new Watches(context, ledger, inquiry, outgoing, limits, surroundings.memory());
     LeadersRoom room = surroundings.room();
     var roomCheck = new RoomCheck(context, room, leases, limits.batchBytes());
-    inbox = new Inbox(context, limits, room);
+    inbox = new Inbox(context, ledger, limits, room);
     order = new WriteOrder(context, inquiry, ledger, outgoing);
     deliveries = new Deliveries(context, senders, outgoing);
     var earmarks = new Earmarks(context, this::freed);
@@ -259,7 +259,7 @@ public final class Calls implements Audience {
   public boolean returnLeases(Engine engine) {
     judgeLeases();
     changes.expireLeases(engine);
-    return leases.anyReleased();
+    return changes.hasLeasesToReturn();
   }
 
   /** Hears what takers keep. A version or a run waits for that, so it cannot wait for either. */

@@ -91,6 +91,10 @@ record Changes(
         || request instanceof Request.Complete;
   }
 
+  static boolean isRelease(Request.Change change) {
+    return change instanceof Request.Renew renew && renew.leaseMillis() <= 0;
+  }
+
   /** Why a caller may not make a change under this program, if it may not. */
   Optional<String> denial(Grant grant, Request.Change change, Engine engine) {
     return grant.role() != Role.ADMIN
@@ -194,8 +198,17 @@ record Changes(
     // A leader of 0.5.0 would begin the run without the rest.
     boolean mayTakeBatches = engine.schema().inRuns() && context.level().isAtLeast(FormatLevel.V6);
     leases.expire(
-        engine.schema(), mayTakeBatches, held -> returned(engine, held.spot(), held.row()));
+        engine.schema(),
+        engine.schema().inRuns() && Inbox.filesByRun(context) ? ledger.admittedMillis() : Long.MAX_VALUE,
+        mayTakeBatches,
+        held -> returned(engine, held.spot(), held.row()));
   }
+
+  /** Whether a run must wait for more. In a later tier a release may look like an expiry. */
+  boolean hasLeasesToReturn() {
+    return Inbox.filesByRun(context) ? leases.anyEndedBy(ledger.admittedMillis()) : leases.anyReleased();
+  }
+
 
   private Outcome write(Request.Write write, Turn turn) {
     refuseIfHeld();
@@ -603,7 +616,12 @@ record Changes(
   private Reply renew(Request.Renew renew, Engine engine) {
     var lapsed = new ArrayList<Integer>();
     for (Leases.Held held : standing(engine, renew.leases(), lapsed).keySet()) {
-      leases.renew(held, renew.leaseMillis());
+      if (isRelease(renew) && order.run() > ledger.phase().nextRun()) {
+        inbox.reserve(order.run());
+        leases.endNow(held, renew.leaseMillis() != Request.Renew.UNDELIVERED);
+      } else {
+        leases.renew(held, renew.leaseMillis());
+      }
     }
     return lapsed.isEmpty() ? saved() : new Reply.Lapsed(lapsed);
   }

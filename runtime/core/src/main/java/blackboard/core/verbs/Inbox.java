@@ -3,6 +3,7 @@ package blackboard.core.verbs;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
+import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.store.Row;
@@ -26,6 +27,7 @@ public final class Inbox {
   private static final long FROM_CLIENTS = -1;
 
   private final Context context;
+  private final Ledger ledger;
   private final Store store;
   private final PartitionLimits limits;
   private final LeadersRoom room;
@@ -33,20 +35,37 @@ public final class Inbox {
   /** What the writes for the next run will take beyond their bytes. */
   private long growthBytes = UNKNOWN;
 
-  Inbox(Context context, PartitionLimits limits, LeadersRoom room) {
+  Inbox(Context context, Ledger ledger, PartitionLimits limits, LeadersRoom room) {
     this.context = context;
+    this.ledger = ledger;
     this.store = context.store;
     this.limits = limits;
     this.room = room;
+    store.scan(
+        Trees.INBOX,
+        keyOf(ledger.phase().nextRun()),
+        FROM_CLIENTS,
+        0,
+        row -> {
+          if (row.low() == FROM_CLIENTS) ledger.noteInheritedWrite(row.high() - keyOf(0));
+          return true;
+        });
   }
 
   public static long keyOf(long run) {
     return run + 1;
   }
 
+  static boolean filesByRun(Context context) {
+    return context.tier > 0 && context.level().isAtLeast(FormatLevel.V6);
+  }
+
   /** Stores an edit behind all that wait for its run, which must not have begun here. */
-  public static void file(Edit edit, long run, Context context) {
-    boolean byRun = context.tier > 0 && context.level().isAtLeast(FormatLevel.V6);
+  public static void file(Edit edit, long run, Context context, Ledger ledger) {
+    boolean byRun = filesByRun(context);
+    if (byRun) {
+      ledger.noteWrite(run);
+    }
     context.store.put(
         Trees.INBOX,
         byRun ? keyOf(run) : 0,
@@ -94,9 +113,16 @@ public final class Inbox {
   }
 
   void add(Edit edit, long run, Engine engine) {
-    file(edit, run, context);
+    file(edit, run, context, ledger);
     if (growthBytes != UNKNOWN) {
       growthBytes += growthOf(edit, engine);
+    }
+  }
+
+  /** Keeps what falls due from now on out of all runs before this one. */
+  void reserve(long run) {
+    if (!ledger.hasWriteFor(run)) {
+      file(new Edit.Add(List.of()), run, context, ledger);
     }
   }
 

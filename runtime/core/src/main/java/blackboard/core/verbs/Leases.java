@@ -244,6 +244,12 @@ public final class Leases {
     }
   }
 
+  /** A release that has a time, like an expiry, so that its tuple returns after earlier writes. */
+  void endNow(Held held, boolean wasDelivered) {
+    byEnd.remove(held);
+    store(held.spot, held.row, wasDelivered ? held.term.token : PAUSE, context.clockMillis);
+  }
+
   /** For a lease whose completion came in time and has to wait. */
   void keepForNow(Held held) {
     if (held.term.endMillis < context.clockMillis + Timings.LEASE_GRACE_MILLIS) {
@@ -328,22 +334,27 @@ public final class Leases {
   /**
    * Ends a batch's share of the leases that have run out or were released, and tells of each.
    *
+   * @param latestMillis those that ended later stay aside
    * @param mayLeaveReleased false if all those must end now, since their workers have been told
    *     that the tuples are back
    */
-  void expire(Schema schema, boolean mayLeaveReleased, Consumer<Held> returned) {
-    while (nextEndMillis() <= judgedMillis
+  void expire(Schema schema, long latestMillis, boolean mayLeaveReleased, Consumer<Held> returned) {
+    while (anyEndedBy(latestMillis)
         && (expiredInBatch < MOST_EXPIRED_PER_BATCH || (anyReleased() && !mayLeaveReleased))) {
       if (unindexedMillis <= RELEASED) {
         List<Held> page = nextReleased();
         page.forEach(held -> end(held, schema, returned));
         if (page.isEmpty()) indexAll();
-      } else if (firstIndexedMillis() > judgedMillis) {
+      } else if (firstIndexedMillis() > Math.min(judgedMillis, latestMillis)) {
         indexAll();
       } else {
         end(byEnd.first(), schema, returned);
       }
     }
+  }
+
+  boolean anyEndedBy(long millis) {
+    return nextEndMillis() <= Math.min(judgedMillis, millis);
   }
 
   boolean anyReleased() {

@@ -4,7 +4,6 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Signal;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
@@ -17,7 +16,8 @@ import java.util.function.Consumer;
  * So the order holds also for a change whose caller gives up before the answer.
  *
  * <p>A change therefore waits until its partition's cut has passed the others. A later tier may be
- * runs behind the first, so there a write also waits until the coordinator has named its run.
+ * runs behind the first, so there a write or a release also waits until the coordinator has named
+ * its run.
  */
 final class WriteOrder {
   private final Context context;
@@ -35,12 +35,15 @@ final class WriteOrder {
 
   /** Whether a change must wait. Refuses one that has done so for too long. */
   boolean holdsBack(Call call, Request.Change change, boolean inRuns) {
-    if (!Changes.joinsNextRun(change) && (inRuns || !Changes.needsFinishedRun(change))) {
+    boolean isOrdered =
+        Changes.joinsNextRun(change)
+            || (inRuns
+                ? Changes.isRelease(change) && Inbox.filesByRun(context)
+                : Changes.needsFinishedRun(change));
+    if (!isOrdered) {
       return false;
     }
-    if (call.question == Signal.NO_QUESTION
-        && context.tier > 0
-        && context.level().isAtLeast(FormatLevel.V6)) {
+    if (call.question == Signal.NO_QUESTION && Inbox.filesByRun(context)) {
       call.question = inquiry.ask();
     }
     if (call.heldTooLong && !mayGo(call)) {
