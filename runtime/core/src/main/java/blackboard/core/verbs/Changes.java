@@ -199,16 +199,19 @@ record Changes(
     boolean mayTakeBatches = engine.schema().inRuns() && context.level().isAtLeast(FormatLevel.V6);
     leases.expire(
         engine.schema(),
-        engine.schema().inRuns() && Inbox.filesByRun(context) ? ledger.admittedMillis() : Long.MAX_VALUE,
+        engine.schema().inRuns() && Inbox.filesByRun(context)
+            ? ledger.admittedMillis()
+            : Long.MAX_VALUE,
         mayTakeBatches,
         held -> returned(engine, held.spot(), held.row()));
   }
 
   /** Whether a run must wait for more. In a later tier a release may look like an expiry. */
   boolean hasLeasesToReturn() {
-    return Inbox.filesByRun(context) ? leases.anyEndedBy(ledger.admittedMillis()) : leases.anyReleased();
+    return Inbox.filesByRun(context)
+        ? leases.anyEndedBy(ledger.admittedMillis())
+        : leases.anyReleased();
   }
-
 
   private Outcome write(Request.Write write, Turn turn) {
     refuseIfHeld();
