@@ -225,11 +225,8 @@ public final class Runner {
     for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
       tally.emissions.note(task.rule, attempt.outputs.emitted(i).type);
     }
-    if (!attempt.lacksRoom) {
-      return Outcome.PAUSED;
-    }
     if (!tally.emissions.feedsItself(task.rule)) {
-      return Outcome.HELD;
+      return attempt.lacksRoom || throttle.holdsUpTooMany() ? Outcome.HELD : Outcome.PAUSED;
     }
     if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {
       context.trace(

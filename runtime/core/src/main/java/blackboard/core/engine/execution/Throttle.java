@@ -148,7 +148,16 @@ public final class Throttle {
     attempt.task.wide = true;
     return holdOn(attempt, false) == null
         && (attempt.task.resumed
-            || (wide.isEmpty() && agenda.readyCount() + intake.emittedCount() < BACKLOG_TASKS));
+            || (wide.isEmpty() && backlog() < BACKLOG_TASKS));
+  }
+
+  private long backlog() {
+    return agenda.readyCount() + intake.emittedCount() + agenda.lanes.inPausedLanesCount();
+  }
+
+  /** A producer's own consumers may be queuing behind it, and would fill the memory. */
+  boolean holdsUpTooMany() {
+    return agenda.lanes.inPausedLanesCount() >= BACKLOG_TASKS / 2;
   }
 
   void holdWide(Attempt attempt) {

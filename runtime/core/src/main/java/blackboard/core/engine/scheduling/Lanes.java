@@ -67,8 +67,8 @@ public final class Lanes {
     /** The last of its timers. Once that has left, so have those before it. */
     private @Nullable Task lastTimer;
 
-    /** One that waits for a burst to pass. */
-    private @Nullable Task paused;
+    /** Whether one of its tasks has had to wait for a burst to pass. */
+    private boolean hasPaused;
 
     private Lane(Name name) {
       this.name = name;
@@ -80,6 +80,7 @@ public final class Lanes {
   private final Consumer<Task> ready;
   private int sidingCount;
   private long behindCount;
+  private long inPausedLanesCount;
   private long nextTicket;
 
   /** {@code ready} puts on the agenda a task whose turn has come. */
@@ -114,11 +115,9 @@ public final class Lanes {
     }
     boolean first = ahead(task) == null;
     task.waiting().place = first ? Place.AWAY : Place.BEHIND;
-    Lane lane = Objects.requireNonNull(task.lane());
-    unpause(task, lane);
     if (!first) {
       behindCount++;
-      noteBehind(task, lane);
+      noteBehind(task, Objects.requireNonNull(task.lane()));
     }
     return first;
   }
@@ -168,15 +167,14 @@ public final class Lanes {
   public void pause(Task task) {
     keep(task);
     Lane lane = task.lane();
-    if (lane != null) {
-      lane.paused = task;
+    if (lane != null && !isHeldUp(task)) {
+      lane.hasPaused = true;
+      inPausedLanesCount += lane.tasks.size();
     }
   }
 
-  private static void unpause(Task task, Lane lane) {
-    if (lane.paused == task) {
-      lane.paused = null;
-    }
+  public long inPausedLanesCount() {
+    return inPausedLanesCount;
   }
 
   /** Keeps the place of a task that lacks room, among those of its rule. */
@@ -201,7 +199,7 @@ public final class Lanes {
   /** Whether a task's lane waits for back-pressure, and not for a round. */
   public boolean isHeldUp(Task task) {
     Lane lane = task.lane();
-    return lane != null && (lane.name.rule != ANY_RULE || lane.paused != null);
+    return lane != null && (lane.name.rule != ANY_RULE || lane.hasPaused);
   }
 
   /** For a task that has fired, or cannot. */
@@ -297,15 +295,16 @@ public final class Lanes {
     task.waiting().ticket = nextTicket++;
     task.waiting().lane = lane;
     lane.tasks.add(task);
+    inPausedLanesCount += lane.hasPaused ? 1 : 0;
     if (task.isTimer()
         && (lane.lastTimer == null || Lane.ORDER.compare(lane.lastTimer, task) < 0)) {
       lane.lastTimer = task;
     }
   }
 
-  private static void remove(Task task, Lane lane) {
+  private void remove(Task task, Lane lane) {
     lane.tasks.remove(task);
-    unpause(task, lane);
+    inPausedLanesCount -= lane.hasPaused ? 1 : 0;
     if (lane.lastTimer == task) {
       lane.lastTimer = null;
     }
