@@ -13,6 +13,8 @@ If the node's own clock is over 250 ms ahead of the middle one, timers follow th
 
 - A leader that had heard nobody yet set its partition's wall clock back, and overdue instants lost their order. It now keeps the stored setting.
 - `InstantsTest.overdueTimersOfBothKinds…` still failed, and a first attempt was given up. The cause was older. The simulator's two clocks drift apart, which made a new setting twice a second and pushed the needed ones out of the 64 that are kept. `WallClock` now merges close settings first.
+- A model that checked the fix found that one slow clock beside a dead node held up every timer. A silent partner's last reading now stays (`aDeadNodesClockStillOutvotesASlowOne`). A node that has restarted has none, which is open.
+  So is its second find: `AgreedClock` trusts whoever has answered, so two fast nodes of five that start first agree with each other.
 - Waiting for an `after` timer as well would delay the ends at each outage and each restore, which `at` was made to prevent.
 
 **Tests.** `InstantsTest.oneFastClockBringsNoInstantForward` and `instantsComeWithoutTheControlGroup`, and `WallClockTest`.

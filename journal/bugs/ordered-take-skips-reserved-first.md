@@ -5,4 +5,4 @@
 - **Cause.** A search skipped matches at reserved keys, and queued only if it found no free one. That suits a take without an order.
 - **Fix.** A search with an order ends at its first reserved match. It gives what it has found, or queues for that key. Takes, leases and the looks before a take with an idempotency key share this code.
 - **Cost.** An ordered take may wait for a round, also for one that waits for a lost partition. A take of several may get fewer.
-- **Test.** `IndexesTest.anOrderedTakePassesNoMatchThatATaskHasReserved` fails without it.
+- **Test.** `IndexesTest.anOrderedTakePassesNoMatchThatATaskHasReserved` fails without it. The first case then passed twice on a real node.

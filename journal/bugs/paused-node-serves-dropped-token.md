@@ -5,4 +5,4 @@
 - **Cause.** The HTTP server judged the token by the node's own map, and then found the space by its name in a newer one.
 - **Fix.** `OpenSpaces` runs a request only if one map has both its token and its space. Otherwise the answer is 503.
 - **Cost.** Each HTTP call to a node with a named token goes through the list of tokens once more.
-- **Test.** `OpenSpacesTest.aNodeWhoseMapIsBehindKeepsADroppedSpacesTokenFromItsNamesake` fails without it.
+- **Test.** `OpenSpacesTest.aNodeWhoseMapIsBehindKeepsADroppedSpacesTokenFromItsNamesake` fails without it. The first case then passed twice on real nodes.

@@ -88,6 +88,31 @@ class InstantsTest {
     assertThat(leftAfter(13)).isEmpty();
   }
 
+  @Test
+  void aDeadNodesClockStillOutvotesASlowOne() {
+    script = new Script(3, 6, new Offers(false));
+    script.cluster.nodes().getFirst().process().stepWallClock(-600 * SECONDS);
+    LongStream.range(0, 60).forEach(id -> write(id, 30));
+    script.runFor(6 * SECONDS);
+    script.cluster.nodes().getLast().kill();
+
+    assertThat(leftAfter(40)).hasSizeLessThan(60);
+  }
+
+  /** Expected to fail: of two clocks the slower counts. */
+  @Test
+  void knownIssueASlowClockHoldsUpANodeThatHasHeardNoOther() {
+    script = new Script(3, 6, new Offers(false));
+    List<SimNode> nodes = List.copyOf(script.cluster.nodes());
+    nodes.get(0).process().stepWallClock(-600 * SECONDS);
+    LongStream.range(0, 60).forEach(id -> write(id, 30));
+    nodes.get(2).kill();
+    nodes.get(1).kill();
+    nodes.get(1).start();
+
+    assertThat(leftAfter(40)).hasSize(60);
+  }
+
   record Lapsed(long id) {}
 
   record Archive() implements Program {

@@ -108,7 +108,8 @@ final class AgreedClock {
             // clock.
             offsets.put(
                 node, Math.clamp(ownOffset(), millis - steadyMillis(), millis - askedMillis));
-          } else {
+          } else if (mayLeadAlone) {
+            // Otherwise its last reading stays, since it may be what outvotes a slow clock.
             offsets.remove(node);
           }
           agree();

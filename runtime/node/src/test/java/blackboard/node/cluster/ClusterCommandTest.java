@@ -181,7 +181,8 @@ class ClusterCommandTest {
     List<JsonNode> sound = nodes.valueStream().filter(it -> it.get("slow").isNull()).toList();
     assertThat(nodes.valueStream().mapToInt(it -> it.get("leaders").asInt()).sum())
         .isEqualTo(leaders);
-    assertThat(sound).allMatch(it -> it.get("leaders").asInt() >= leaders / nodes.size());
+    assertThat(nodes).hasSize(3);
+    assertThat(sound).isNotEmpty().allMatch(it -> it.get("leaders").asInt() >= leaders / nodes.size());
   }
 
   /** Runs the autoscaler until it has written this many lines to a file. */
