@@ -182,7 +182,9 @@ class ClusterCommandTest {
     assertThat(nodes.valueStream().mapToInt(it -> it.get("leaders").asInt()).sum())
         .isEqualTo(leaders);
     assertThat(nodes).hasSize(3);
-    assertThat(sound).isNotEmpty().allMatch(it -> it.get("leaders").asInt() >= leaders / nodes.size());
+    assertThat(sound)
+        .isNotEmpty()
+        .allMatch(it -> it.get("leaders").asInt() >= leaders / nodes.size());
   }
 
   /** Runs the autoscaler until it has written this many lines to a file. */

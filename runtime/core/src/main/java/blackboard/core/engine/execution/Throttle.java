@@ -147,8 +147,7 @@ public final class Throttle {
   boolean mayFanOut(Attempt attempt) {
     attempt.task.wide = true;
     return holdOn(attempt, false) == null
-        && (attempt.task.resumed
-            || (wide.isEmpty() && backlog() < BACKLOG_TASKS));
+        && (attempt.task.resumed || (wide.isEmpty() && backlog() < BACKLOG_TASKS));
   }
 
   private long backlog() {
