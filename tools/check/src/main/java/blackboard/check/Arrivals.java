@@ -18,16 +18,24 @@ import java.util.Objects;
 final class Arrivals {
   private record Row(ReferenceSpace.Place place, long row) {}
 
+  /** What a run's tasks have stored in a row. It may all have equalled what was there. */
+  private record Stores(long run, boolean changedIt) {}
+
   private final Schema schema;
   private final ReferenceSpace space;
-  private final List<Value> possible = new ArrayList<>();
   private final List<Value> certain = new ArrayList<>();
+
+  /** In a space with runs, this has only the value with which each run left a row. */
+  private final List<Value> possible = new ArrayList<>();
+
+  /** This also has the half-done values, which a cluster reports until it is finalized. */
+  private final List<Value> everStored = new ArrayList<>();
 
   /** The rows that the present task has stored, each with what it held before the task. */
   private final Map<Row, List<Value>> touched = new LinkedHashMap<>();
 
-  /** In a space with runs, the rows whose last change was a task's, with that task's run. */
-  private final Map<Row, Long> changedInRun = new LinkedHashMap<>();
+  /** In a space with runs, the rows that a task was the last to store. */
+  private final Map<Row, Stores> storedInRun = new LinkedHashMap<>();
 
   private long run;
 
@@ -38,13 +46,14 @@ final class Arrivals {
 
   void add(Value value) {
     editing(value);
+    everStored.add(value);
     possible.add(value);
     certain.add(value);
   }
 
   /** A client is about to write or take a tuple, which it does before a run's first task. */
   void editing(Value value) {
-    if (!changedInRun.isEmpty()) settle(rowOf(value));
+    if (!storedInRun.isEmpty()) settle(rowOf(value));
   }
 
   void beginTask(long ofRun) {
@@ -54,36 +63,45 @@ final class Arrivals {
   /** A task is about to store or remove a row. */
   void changing(ReferenceSpace.Place place, long number) {
     var row = new Row(place, number);
-    if (changedInRun.getOrDefault(row, run) != run) settle(row);
+    Stores stores = storedInRun.get(row);
+    if (stores != null && stores.run != run) settle(row);
   }
 
-  /** The value with which a run has left a row must be seen. */
+  /** The value with which a run has left a row may be seen once, and must be if it is new. */
   private void settle(Row row) {
-    if (changedInRun.remove(row) != null) certain.addAll(now(row));
+    Stores stores = storedInRun.remove(row);
+    if (stores == null) return;
+    possible.addAll(now(row));
+    if (stores.changedIt) certain.addAll(now(row));
   }
 
   /** A task is about to store a row. */
   void storing(Value value) {
-    possible.add(value);
+    everStored.add(value);
+    if (!schema.inRuns()) possible.add(value);
     touched.computeIfAbsent(rowOf(value), this::now);
   }
 
   /** A row that a task replaced or removed again, or left as it was, need not be seen. */
   void endTask() {
     touched.forEach((row, before) -> {
-      if (before.containsAll(now(row))) return;
-      if (schema.inRuns()) changedInRun.put(row, run);
-      else certain.addAll(now(row));
+      boolean changedIt = !before.containsAll(now(row));
+      if (!schema.inRuns()) {
+        if (changedIt) certain.addAll(now(row));
+      } else if (changedIt || !storedInRun.containsKey(row)) {
+        storedInRun.put(row, new Stores(run, changedIt));
+      }
     });
     touched.clear();
   }
 
   void check(History.Watch watch, Verdict verdict) {
-    List.copyOf(changedInRun.keySet()).forEach(this::settle);
+    List.copyOf(storedInRun.keySet()).forEach(this::settle);
     TupleType type = Objects.requireNonNull(schema.type(watch.type()));
     List<Value> seen = watch.seen().stream().map(tuple -> Value.of(type, tuple)).toList();
+    List<Value> allowed = of(type, watch.beganFinalized() ? possible : everStored);
     List<Value> missed = Multiset.of(of(type, certain)).without(seen);
-    List<Value> extra = Multiset.of(seen).without(of(type, possible));
+    List<Value> extra = Multiset.of(seen).without(allowed);
     verdict.check(
         ATOMIC,
         missed.isEmpty(),
@@ -92,8 +110,7 @@ final class Arrivals {
         ONCE, extra.isEmpty(), () -> "a watch saw " + first(extra) + " more often than it came");
     if (!type.isBag() && extra.isEmpty()) {
       Map<Row, List<Value>> stored = new HashMap<>();
-      of(type, possible)
-          .forEach(it -> stored.computeIfAbsent(rowOf(it), _ -> new ArrayList<>()).add(it));
+      allowed.forEach(it -> stored.computeIfAbsent(rowOf(it), _ -> new ArrayList<>()).add(it));
       Map<Row, Iterator<Value>> rest = new HashMap<>();
       stored.forEach((row, values) -> rest.put(row, values.iterator()));
       for (Value value : seen) {

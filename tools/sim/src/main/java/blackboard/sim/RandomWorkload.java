@@ -42,6 +42,7 @@ final class RandomWorkload implements Workload {
   private final OrderedWorkers orderedWorkers = new OrderedWorkers();
   private Optional<Connectors> connectors = Optional.empty();
   private List<RandomProgram> programs = List.of();
+  private boolean beginsFinalized;
 
   RandomWorkload(Dice dice, int mostTuplesPerWrite) {
     this(dice, mostTuplesPerWrite, false);
@@ -75,6 +76,7 @@ final class RandomWorkload implements Workload {
 
   /** Makes the programs. The tier in place that a key lies in depends on the partitions. */
   void fitTo(int partitions, FormatLevel level) {
+    beginsFinalized = level.isAtLeast(FormatLevel.V6);
     boolean indexed = level.isAtLeast(FormatLevel.V5) && Math.floorMod(seed, 11) < 6;
     programs =
         IntStream.rangeClosed(1, revisions)
@@ -115,7 +117,7 @@ final class RandomWorkload implements Workload {
     if (lasting) {
       session.changeOnlyUnderKeys();
     }
-    return allWatchers(watcher -> watcher.start(session));
+    return allWatchers(watcher -> watcher.start(session, beginsFinalized));
   }
 
   @Override
