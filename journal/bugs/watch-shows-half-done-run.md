@@ -19,3 +19,5 @@ A watch ends if the rows that one run changes outgrow its room, where a quick re
 **Left.** Until `cluster finalize` the marks cannot be stored, and watches behave as in 0.5.0.
 
 **Test.** `WatchesInRunsTest`. In a space with runs, the serial replay now requires each row's value at the end of each run, not after each task.
+At first it still allowed half-done values, and several events for a row in one run, as a second model found by reading it. In a cluster that begins finalized it now allows neither (`ArrivalsTest`).
+With the holding of events switched off, that fails 2 of seeds 1 to 500, and 9 of seeds 501 to 700 with `--focus TIERS`. With it on they all pass. A cluster that is finalized in mid-storm is still judged the loose way.
