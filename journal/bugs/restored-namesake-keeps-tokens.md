@@ -1,17 +1,15 @@
-# A dropped space's tokens held for an earlier namesake's backup (mended in part)
+# A dropped space's tokens hold for an earlier namesake's backup
 
-**Found** by a model, as what [an earlier fix](restored-stranger-keeps-tokens.md) left.
+**This is open.** `tools/known-issues/restored-namesake-keeps-tokens.py` shows it. It was **found** by a model, as what [an earlier fix](restored-stranger-keeps-tokens.md) left.
 
-**It shows** when a name passes from one team to another, the second team's space is dropped, and the first team's backup is restored. The second team's token took those tuples.
+**It shows** when a name passes from one team to another, the second team's space is dropped, and the first team's backup is restored. The second team's token takes those tuples.
 
-**Cause.** A restore compared only names.
+**Cause.** A restore compares only names.
 
-**Fix.** The spaces of one name start at ever higher versions, and a backup has its space's first version. From level 6, when a space is made that is no heir to the name's tokens, the control group notes its first version. A backup of a space that began below that is restored like one of another name. The note is an entry of `SpentVersions` under a name that no space can have, so no format changes. It outlasts an accepted loss.
+**The fix that was undone** (3e49cd27). When a space was made that was no heir to its name's tokens, the control group noted its first version. A backup of a space that began below that was restored like one of another name, which ends the tokens.
+A model that checked it found two ordinary recoveries that now revoked good tokens without a word, and so ended Meridian's services: restoring the same backup twice after the owner had once loaded the space anew, and a restore after a killed load had been replaced.
+The old bug takes an administrator who restores another team's data under a name. Losing every token in the middle of a recovery is likelier, so the fix went.
 
-**Cost.** An owner who drops a space, deploys it anew, and then goes back to a backup from before that must issue its tokens again, at each such restore. A reused name takes two of the list's 1,024 entries.
+**Rejected.** Keeping tokens only for a backup of the very space that was dropped would lock everyone out at a second restore.
 
-**Test.** `AccessTest.aDroppedSpacesTokensHoldOnlyForBackupsFromSinceTheNameChangedHands`.
-
-**Rejected.** Keeping tokens only for a backup of the very space that was dropped would lock everyone out at a second restore. Counting a forgotten note as a change of hands would do so after every accepted loss.
-
-**What is left.** A backup does not name its cluster, so another cluster's can get the tokens: `tools/known-issues/restored-namesake-keeps-tokens.py`. Nothing is noted before level 6, a full list drops its oldest notes, and a client of 0.5.0 does not look at them.
+**Not tried.** A space could carry a lineage that its backups keep and its tokens name. That changes three formats, and would also tell another cluster's backup apart.

@@ -12,4 +12,4 @@
 
 **Test.** `AccessTest.aDroppedSpacesTokensHoldForAnotherSpacesBackupOnlyIfOneOfThemRestoresIt`.
 
-**What was left.** Only names were compared, which [a later fix](restored-namesake-keeps-tokens.md) took up.
+**What is left.** Only names are compared, so a backup of an earlier space of that name, or of one in another cluster, gets the tokens. So does any restore by a client of 0.5.0. `tools/known-issues/restored-namesake-keeps-tokens.py` shows the first.

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-# A space is dropped, and another cluster's backup of a space of the same name is restored. Passes
-# if the dropped space's token cannot take those tuples. CONTROL=1 makes the backup under another
-# name.
-
-import shutil
+# A name passes from one team to another, whose space is dropped too. Then the first team's backup
+# is restored. Passes if the second team's token cannot take those tuples. CONTROL=1 makes the
+# backup under another name.
 
 from harness.secured import CONTROL, main, need
 
@@ -16,9 +14,7 @@ def trial(c):
     rows = [{"id": 1, "balance": 100}]
     need(c.call(c.web(1), "POST", accounts % first, c.token(), rows)[0] == 200, "the write")
     c.bb("backup", "--space", first, "first.backup")
-    c.stop(1)
-    shutil.rmtree(c.dir / "data1")
-    c.up()
+    c.bb("drop", "--space", first)
     c.bb("deploy", "--space", "team", "--partitions", 1, bank)
     token = c.token(c.add("second-team", "write", "team"))
     c.bb("drop", "--space", "team")

@@ -171,11 +171,6 @@ public final class Client implements AutoCloseable {
     return closed;
   }
 
-  /** Whether a space's name has passed to others since, by the map that this client last got. */
-  boolean hasChangedHandsSince(SpaceSpec earlier) {
-    return directory.known().orElseThrow().roll().spent().hasChangedHandsSince(earlier);
-  }
-
   /** The newest map that this client has heard of. Any thread may ask, and none waits. */
   public Optional<ClusterMap> knownMap() {
     return directory.known();

@@ -180,8 +180,8 @@ public final class Restore {
                       () ->
                           fill(client, spec, file, head.spec().partitions(), nothing)
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
-                              .thenCompose(
-                                  all -> finish(client, spec, head.spec()).thenApply(_ -> all))));
+                              .thenCompose(all ->
+                                  finish(client, spec, head.spec().name()).thenApply(_ -> all))));
         });
   }
 
@@ -317,13 +317,12 @@ public final class Restore {
   }
 
   private static CompletableFuture<SpaceSpec> finish(
-      Client client, SpaceSpec spec, SpaceSpec backedUp) {
-    boolean isAnothers =
-        !backedUp.name().equals(spec.finalName()) || client.hasChangedHandsSince(backedUp);
-    boolean saysAnothers = isAnothers && client.level().isAtLeast(FormatLevel.V6);
+      Client client, SpaceSpec spec, String formerName) {
+    boolean saysRenamed =
+        !formerName.equals(spec.finalName()) && client.level().isAtLeast(FormatLevel.V6);
     return client
         .change(token ->
-            saysAnothers
+            saysRenamed
                 ? new ControlRequest.FinishRenamedRestore(token, spec.id())
                 : new ControlRequest.FinishRestore(token, spec.id()))
         .exceptionallyCompose(failure ->

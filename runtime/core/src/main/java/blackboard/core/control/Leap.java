@@ -5,6 +5,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Roll;
 import blackboard.wire.control.SpentVersions;
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 
 /**
  * Takes a map past every number that lost entries can have given out. A client, or a node that is
@@ -72,6 +73,6 @@ final class Leap {
     for (SpaceSpec spec : known.specs()) {
       highest = Math.max(highest, spec.firstVersion());
     }
-    return spent.forAllNames(highest + leaps * DROPS * SpentVersions.PER_SPACE);
+    return new SpentVersions(List.of(), highest + leaps * DROPS * SpentVersions.PER_SPACE);
   }
 }

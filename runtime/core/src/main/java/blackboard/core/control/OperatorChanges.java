@@ -44,16 +44,15 @@ public final class OperatorChanges {
     return switch (change) {
       case ControlRequest.CreateSpace create -> {
         Outcome created = create(create, create.name(), draft, loads);
-        TokenChanges.spaceCreated(((ControlReply.Deployed) created.reply()).spec(), caller, draft);
+        TokenChanges.spaceCreated(create.name(), caller, draft);
         yield created;
       }
       case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
       case ControlRequest.FinishRestore finish ->
-          finishRestore(
-              finish.space(), draft, spec -> TokenChanges.spaceRestored(spec.finalName(), draft));
+          finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
       case ControlRequest.FinishRenamedRestore finish ->
           finishRestore(
-              finish.space(), draft, spec -> TokenChanges.spaceCreated(spec, caller, draft));
+              finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
@@ -240,7 +239,7 @@ public final class OperatorChanges {
     return create(create, name, draft, loads);
   }
 
-  private static Outcome finishRestore(int space, MapDraft draft, Consumer<SpaceSpec> settleTokens)
+  private static Outcome finishRestore(int space, MapDraft draft, Consumer<String> settleTokens)
       throws ControlRefusal {
     SpaceSpec old = spec(draft.map(), space);
     String name = old.finalName();
@@ -250,7 +249,7 @@ public final class OperatorChanges {
           Why.CONFLICT,
           "a space was dropped meanwhile that may have had the same versions; restore again");
     }
-    settleTokens.accept(old);
+    settleTokens.accept(name);
     return new Outcome(
         revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
   }

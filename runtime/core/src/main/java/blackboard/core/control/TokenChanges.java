@@ -6,8 +6,6 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
-import blackboard.wire.control.SpentVersions;
-import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -60,21 +58,13 @@ final class TokenChanges {
     rename(Grant.dropped(space), List.of(space), draft);
   }
 
-  /**
-   * A dropped space's tokens pass to a new one only if one of them creates it. Otherwise the name
-   * changes hands, and a restore must later know which backups are from before that.
-   */
-  static void spaceCreated(SpaceSpec created, Grant creator, MapDraft draft) {
-    String space = created.finalName();
+  /** A dropped space's tokens pass to a new one only if one of them creates it. */
+  static void spaceCreated(String space, Grant creator, MapDraft draft) {
     String dropped = Grant.dropped(space);
     boolean isHeir =
         draft.map().tokens().stream()
             .anyMatch(it -> it.digest().equals(creator.digest()) && it.spaces().contains(dropped));
     rename(dropped, isHeir ? List.of(space) : List.of(), draft);
-    boolean hasForerunner = created.firstVersion() > 0;
-    if (!isHeir && hasForerunner && draft.map().level().isAtLeast(FormatLevel.V6)) {
-      draft.edit(new MapDelta.Spend(SpentVersions.Name.ofFormerHolders(created)));
-    }
   }
 
   private static void rename(String from, List<String> to, MapDraft draft) {

@@ -407,27 +407,6 @@ class AccessTest {
     assertThat(cluster.log).anyMatch(it -> it.contains("the token lodger was for a dropped space"));
   }
 
-  @Test
-  void aDroppedSpacesTokensHoldOnlyForBackupsFromSinceTheNameChangedHands() {
-    remake("relet", cluster.owner);
-    Path first = folder.resolve("first-tenant.backup");
-    assertThat(cluster.run(OWNER, "backup --space relet " + first).exit()).isZero();
-    cluster.owner.drop("relet");
-    remake("relet", cluster.owner);
-    String writer = cluster.add("second-tenant", "--role write --space relet");
-    Path second = folder.resolve("second-tenant.backup");
-    assertThat(cluster.run(OWNER, "backup --space relet " + second).exit()).isZero();
-    ToIntFunction<Path> takeAfterRestoreOf =
-        backup -> {
-          cluster.owner.drop("relet");
-          assertThat(cluster.run(OWNER, "restore " + backup).exit()).isZero();
-          new Access(cluster.owner.client()).revoke("nobody", LONG);
-          return takeFrom("relet", writer);
-        };
-    assertThat(Stream.of(second, second, first).map(takeAfterRestoreOf::applyAsInt))
-        .containsExactly(200, 200, 401);
-  }
-
   /** Returns once every node knows the new space. */
   private static void remake(String space, Blackboard as) {
     as.deploy(space, Workshop.class, Deployment.withPartitions(1));

@@ -156,10 +156,7 @@ public sealed interface ControlRequest {
   /** Gives a restored space its name, in a new revision. Gets {@link ControlReply.Deployed}. */
   record FinishRestore(long token, int space) implements Change {}
 
-  /**
-   * The same for a backup that had another name, or is from before its name changed hands, and so
-   * is no heir to this name's tokens.
-   */
+  /** The same for a backup that had another name, and so is no heir to this name's tokens. */
   @Since(6)
   record FinishRenamedRestore(long token, int space) implements Change {}
 

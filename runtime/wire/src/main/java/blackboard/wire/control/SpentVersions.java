@@ -22,31 +22,11 @@ public record SpentVersions(List<Name> names, long forgotten) {
 
   static final int MAX_NAMES = 1024;
 
-  /** No space's name can end so. */
-  private static final String FORMER_HOLDERS = " (former holders)";
-
   /** All versions below {@code end} are spent under this name. */
   public record Name(String name, long end) {
     public static Name of(SpaceSpec dropped) {
       return new Name(dropped.name(), dropped.firstVersion() + PER_SPACE);
     }
-
-    /** Notes that a name changes hands, so that the versions below this space's were others'. */
-    public static Name ofFormerHolders(SpaceSpec created) {
-      return new Name(created.finalName() + FORMER_HOLDERS, created.firstVersion());
-    }
-  }
-
-  /** Whether a space's name is known to have changed hands since that space was made. */
-  public boolean hasChangedHandsSince(SpaceSpec earlier) {
-    Name former = Name.ofFormerHolders(earlier);
-    return names.stream().anyMatch(it -> it.name.equals(former.name) && it.end > former.end);
-  }
-
-  /** Spends the versions below {@code end} for every name, and keeps who has held which. */
-  public SpentVersions forAllNames(long end) {
-    return new SpentVersions(
-        names.stream().filter(it -> it.name.endsWith(FORMER_HOLDERS)).toList(), end);
   }
 
   /** The least version that a new space of this name may start at. */
