@@ -395,10 +395,14 @@ paths:
         - $ref: "#/components/parameters/feed"
       responses:
         "200":
-          description: The offset before which the feed's rows are saved, if the space knows the feed.
+          description: What the space knows of the feed.
           content:
             application/json:
-              schema: { type: object, properties: { offset: { $ref: "#/components/schemas/Whole" } } }
+              schema:
+                type: object
+                properties:
+                  offset: { $ref: "#/components/schemas/Whole", description: The rows before this offset are saved. }
+                  offered: { $ref: "#/components/schemas/Whole", description: The rows before this offset may be saved. }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: beginFeed

@@ -17,6 +17,8 @@ SIDE_BY_SIDE: list[Case] = [
     traffic_mishaps.traffic,
     traffic_mishaps.restored_after_upgrade,
     traffic_mishaps.restored_mid_request,
+    traffic_mishaps.backup_mid_request,
+    traffic_mishaps.restored_skipped_row,
     stale_broker,
     backlog_mishaps.large_records,
     backlog_mishaps.oversized_records,

@@ -29,6 +29,7 @@ class Relay(ThreadingHTTPServer):
         self.seconds_per_byte = 0.0
         self.has_old_rules = False
         self.posted: set[str] = set()
+        self.last_target = ""
         self.after_next: list[Callable[[], None]] = []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -45,6 +46,7 @@ class Forwarding(BaseHTTPRequestHandler):
         time.sleep(len(body) * self.server.seconds_per_byte)
         while body and self.server.before_next:
             self.server.before_next.pop()()
+        self.server.last_target = self.path
         self.forward(body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
         self.server.posted.add(self.path.partition("?")[0])
 

@@ -1,6 +1,7 @@
 """What may befall `meridian traffic --kafka`. No row may be skipped, or undo a later one."""
 
 import json
+import re
 import signal
 import time
 
@@ -142,7 +143,13 @@ class OwnRoads(Traffic):
         rows = json.load(HTTP.open(self.url + "/v1/traffic"))["rows"]
         return next((it[2] for it in rows if it[0] == node), None)
 
+    def read(self, topic: str, end: int, *flags: str) -> None:
+        reader = self.follow(topic, *flags)
+        self.rig.admin("watch-group", topic, end)
+        reader.stop(signal.SIGTERM)
+
     def back_up(self) -> None:
+        self.backup.unlink(missing_ok=True)
         self.rig.blackboard("backup", self.backup, "--space", "meridian")
 
     def restore(self) -> None:
@@ -208,4 +215,51 @@ def restored_mid_request(shared: Rig) -> None:
     HTTP.open(roads.url + "/v1/traffic", b"4,5,6").close()
     until("all rows show", lambda: roads.weight(4) == 6)
     require(roads.weight(1) == 7, "an edge went back to an older row")
+    roads.close()
+
+
+def backup_mid_request(shared: Rig) -> None:
+    """The backup has a request's row, and another feed's later one, but not the reader's place."""
+    roads = OwnRoads(shared, "unplaced")
+    rig, topic = roads.rig, "unplaced"
+    rig.admin("create", topic, 1)
+    rig.produce(topic, ["2\t2,3,6"])
+    roads.read(topic, 1)
+    rig.produce(topic, ["1\t1,2,6"])
+    roads.read(topic, 2)
+    # No signal can be timed to stop a service between its two writes, so the second is undone.
+    feed = bytes.fromhex(re.findall("feed=([0-9a-f]+)", roads.relay.last_target)[0].zfill(16))
+    place = {"feed": int.from_bytes(feed, "big", signed=True), "offset": 1}
+    rig.blackboard("write", "FeedEnd", json.dumps(place), "--space", "meridian")
+    HTTP.open(roads.url + "/v1/traffic", b"1,2,7").close()
+    roads.back_up()
+    for end in 3, 4:
+        roads.restore()
+        rig.produce(topic, [f"3\t3,4,{end}"])
+        roads.read(topic, end, "--restored")
+        until("the new row shows", lambda: roads.weight(3) == end)
+        require(roads.weight(1) == 7, "the request that was open at the backup applied again")
+    roads.close()
+
+
+def restored_skipped_row(shared: Rig) -> None:
+    """The reader had gone on behind a skip at the backup, and the skip was taken back later."""
+    roads = OwnRoads(shared, "revived")
+    rig, topic = roads.rig, "revived"
+    rig.admin("create", topic, 1)
+    rig.produce(topic, ["1\t1,2,6"])
+    roads.read(topic, 1)
+    rig.produce(topic, ["2\t2,3,6", "3\t3,4,6"])
+    rig.admin("reset-group", topic, 2, topic)
+    roads.read(topic, 3)
+    HTTP.open(roads.url + "/v1/traffic", b"1,2,7").close()
+    roads.back_up()
+    rig.admin("reset-group", topic, 0, topic)
+    roads.read(topic, 3)
+    roads.restore()
+    rig.produce(topic, ["4\t4,5,6"])
+    roads.read(topic, 4, "--restored")
+    until("the new row shows", lambda: roads.weight(4) == 6)
+    require(roads.weight(2) == 6, "the restored space lacks the row that was skipped")
+    require(roads.weight(1) == 7, "a row from before the skip came again")
     roads.close()

@@ -76,7 +76,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
               .formatted(log, partition.id.partition(), connection.type(), connection.group());
       long started =
           formerReadings.stream()
-              .mapToLong(it -> Math.min(startOf(it.name()), it.loweredTo()))
+              .mapToLong(it -> it.resumeAt(startOf(it.name())))
               .filter(it -> it >= 0)
               .findFirst()
               .orElse(0);

@@ -2,8 +2,9 @@ package blackboard.topics;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,7 +48,7 @@ record Bookmark(
    * @param partitions those beyond this count were added later, so none of their records is old
    * @param end the log's end, before which the group takes whatever is left
    * @param origin the group has read nothing of this log before it
-   * @param lowerings where each reset went on that took the group back in this log, by its number
+   * @param jumps those in this log, with the oldest first
    */
   record Start(
       String purpose,
@@ -57,9 +58,9 @@ record Bookmark(
       int partitions,
       long end,
       long origin,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> lowerings) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Jump> jumps) {
     Start {
-      lowerings = Map.copyOf(Objects.requireNonNullElse(lowerings, Map.of()));
+      jumps = List.copyOf(Objects.requireNonNullElse(jumps, List.of()));
     }
 
     Start(
@@ -70,7 +71,20 @@ record Bookmark(
         int partitions,
         long end,
         long origin) {
-      this(purpose, topicId, log, resets, partitions, end, origin, Map.of());
+      this(purpose, topicId, log, resets, partitions, end, origin, List.of());
+    }
+
+    Start with(Jump jump) {
+      List<Jump> more = Stream.concat(jumps.stream(), Stream.of(jump)).toList();
+      return new Start(purpose, topicId, log, resets, partitions, end, origin, more);
+    }
+
+    /** The reading whose names another gives to its batches. */
+    int namesOf(int reading) {
+      return jumps.stream()
+          .filter(it -> it.reading() == reading)
+          .mapToInt(Jump::namesOf)
+          .reduce(reading, Math::min);
     }
   }
 

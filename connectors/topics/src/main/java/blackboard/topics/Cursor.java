@@ -88,17 +88,30 @@ public final class Cursor {
             offset(source, partition, OffsetSpec.earliest()),
             offset(source, partition, OffsetSpec.latest()),
             it -> holds(source, partition, it));
-    Optional<Start> former = own.map(Bookmark::start).filter(it -> !it.purpose().equals(purpose));
+    List<Integer> former =
+        own.map(Bookmark::start).filter(it -> !it.purpose().equals(purpose)).stream()
+            .flatMap(it -> IntStream.rangeClosed(0, it.resets()).boxed())
+            .toList()
+            .reversed();
     ToLongFunction<String> savedBelow =
         name ->
             destination.savedBelow(
                 name,
-                IntStream.iterate(former.map(Start::resets).orElse(-1), it -> it >= 0, it -> it - 1)
-                    .mapToObj(resets ->
+                former.stream()
+                    .map(it ->
                         new Destination.Reading(
-                            name(source, partition, name, resets), resumption.loweredSince(resets)))
+                            name(source, partition, name, it), resumption.withdrawnFrom(it)))
                     .toList());
-    Bookmark at = resumption.decide(purpose, log, savedBelow).orElseThrow(partition::remade);
+    Bookmark decided = resumption.decide(purpose, log, savedBelow).orElseThrow(partition::remade);
+    Bookmark at =
+        former.stream()
+            .flatMap(it ->
+                destination
+                    .lastOffer(name(source, partition, decided.start().log(), it))
+                    .map(offer -> resumption.repeating(decided, it, offer))
+                    .stream())
+            .findFirst()
+            .orElse(decided);
     var cursor = new Cursor(source, destination, partition, compaction, at);
     cursor.hasUncounted |=
         !destination.keptOldReadersOffsets()
@@ -153,16 +166,16 @@ public final class Cursor {
   }
 
   /**
-   * A name for a batch with some records. It is the same for any owner that repeats the batch, and
-   * another if an operator has it read again.
+   * A name for a batch with some records. It is the same for any owner that repeats the batch, also
+   * after a restore, and another if an operator has it read again. It leaves out the start, which
+   * a restored space may put before some rejected records.
    */
   public String nameOf(RecordBatch batch) {
-    return "%s %d %d %d %d %s"
+    return "%s %d %d %d %s"
         .formatted(
             start.log(),
             partition.id.partition(),
-            start.resets(),
-            batch.records().getFirst().offset(),
+            start.namesOf(start.resets()),
             batch.records().getLast().offset(),
             source.group);
   }

@@ -1,6 +1,7 @@
 package blackboard.topics;
 
 import java.util.List;
+import java.util.Optional;
 
 /** What a space remembers of one partition. A backup of it holds the same. */
 public interface Destination {
@@ -8,9 +9,17 @@ public interface Destination {
    * What a group read between two resets.
    *
    * @param name as in {@link Cursor#name}
-   * @param loweredTo an operator has since withdrawn whatever it skipped from this offset on
+   * @param withdrawnFrom the first record that it had skipped, and an operator has since asked for
    */
-  record Reading(String name, long loweredTo) {}
+  record Reading(String name, long withdrawnFrom) {
+    /** Where a backup that has come so far in this reading must go on. */
+    public long resumeAt(long offset) {
+      return Math.min(offset, withdrawnFrom);
+    }
+  }
+
+  /** It had all of a reading's records before one offset, and may have had them up to another. */
+  record Offer(long done, long end) {}
 
   /**
    * How far it has had a log, or else 0.
@@ -20,6 +29,11 @@ public interface Destination {
    *     know, with the newest first
    */
   long savedBelow(String log, List<Reading> formerReadings);
+
+  /** A reading's last batch, if only {@link Cursor#nameOf} keeps a repeat of it from applying. */
+  default Optional<Offer> lastOffer(String reading) {
+    return Optional.empty();
+  }
 
   /** Whether it learns the offsets of what it is given now. An upgrade can make that true. */
   boolean keepsOffsets();

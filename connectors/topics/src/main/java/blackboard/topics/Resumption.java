@@ -2,8 +2,7 @@ package blackboard.topics;
 
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -64,14 +63,37 @@ record Resumption(
                 .formatted(it.done(), decided.done() - 1));
   }
 
-  /** The lowest offset that an operator has gone back to since that reset, if any. */
-  long loweredSince(int reset) {
+  /** The first record that was skipped in that reading, and has since been asked for, if any. */
+  long withdrawnFrom(int reading) {
+    List<Jump> jumps = own.map(it -> it.start().jumps()).orElse(List.of());
     long noted = note.filter(GroupNote::isOperators).map(GroupNote::offset).orElse(Long.MAX_VALUE);
-    return own.stream()
-        .flatMap(it -> it.start().lowerings().entrySet().stream())
-        .filter(it -> it.getKey() > reset)
-        .mapToLong(Map.Entry::getValue)
+    long lowest = jumps.stream()
+        .filter(it -> it.isLowering() && it.reading() > reading)
+        .mapToLong(Jump::to)
         .reduce(noted, Math::min);
+    return Jump.firstSkipped(jumps, reading, lowest);
+  }
+
+  /**
+   * A restored space may hold any part of the batch that was open at its backup, along with that
+   * batch's name. So it gets just that batch first, under that name.
+   */
+  Bookmark repeating(Bookmark decided, int reading, Destination.Offer last) {
+    Start start = decided.start();
+    long done = decided.done();
+    if (done != Math.max(last.done(), start.origin())
+        || last.end() <= done
+        || withdrawnFrom(reading) < last.end()) {
+      return decided;
+    }
+    return new Bookmark(
+        start.with(new Jump(start.resets(), done, done, false, start.namesOf(reading))),
+        done,
+        last.end(),
+        decided.witness(),
+        decided.settledPartitions(),
+        decided.isBroken(),
+        decided.hasUncounted());
   }
 
   /** A restored space goes on from where its backup ended, however far the group had come. */
@@ -90,7 +112,7 @@ record Resumption(
             was.partitions(),
             was.end(),
             was.origin(),
-            was.lowerings());
+            was.jumps());
     return new Bookmark(
         start, done, done, null, 0, mayPredateLoss || !isIntact(last, log), last.hasUncounted());
   }
@@ -114,10 +136,13 @@ record Resumption(
     long saved = savedBelow.applyAsLong(name);
     long done = Math.max(notedOffset(), saved);
     long origin = Math.min(done, inLog.map(it -> it.start().origin()).orElse(saved > 0 ? 0 : done));
-    var lowerings = new HashMap<>(inLog.map(it -> it.start().lowerings()).orElse(Map.of()));
-    if (inLog.filter(it -> done < it.done()).isPresent()) lowerings.put(resets, done);
+    long from =
+        inLog.filter(it -> it.start().purpose().equals(purpose)).map(Bookmark::done).orElse(saved);
+    boolean isLowering = inLog.filter(it -> done < it.done()).isPresent();
+    List<Jump> jumps = inLog.map(it -> it.start().jumps()).orElse(List.of());
     var start =
-        new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, lowerings);
+        new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, jumps);
+    if (isLowering || from < done) start = start.with(new Jump(resets, from, done, isLowering, resets));
     return new Bookmark(
         start,
         done,
@@ -129,7 +154,8 @@ record Resumption(
   }
 
   private Bookmark withoutBookmark(String purpose, Log log, ToLongFunction<String> savedBelow) {
-    long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
+    long saved = savedBelow.applyAsLong(log.topicId);
+    long done = Math.max(notedOffset(), saved);
     boolean wasAdded = partition >= first.map(it -> it.start().partitions()).orElse(1);
     boolean isNewGroup = note.isEmpty() && done == 0 && !wasAdded;
     if (isNewGroup) {
@@ -139,6 +165,8 @@ record Resumption(
     }
     // An older group has begun every partition that it knew, so any other counts as added.
     var start = new Start(purpose, log.topicId, log.topicId, 0, 1, 0, 0);
+    // Nothing says which records it has skipped, so any may be among them.
+    if (saved < done) start = start.with(new Jump(0, saved, done, false, 0));
     return new Bookmark(start, done, done, null, 0, false, false);
   }
 

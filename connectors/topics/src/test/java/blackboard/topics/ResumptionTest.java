@@ -178,10 +178,51 @@ class ResumptionTest {
             .map(it ->
                 Bookmark.JSON.readValue(Bookmark.JSON.writeValueAsString(it), Bookmark.class));
     var later = new Resumption(0, Optional.empty(), own, own);
-    assertThat(later.loweredSince(1)).isEqualTo(75);
-    assertThat(later.loweredSince(3)).isEqualTo(Long.MAX_VALUE);
+    assertThat(later.withdrawnFrom(1)).isEqualTo(75);
+    assertThat(later.withdrawnFrom(3)).isEqualTo(Long.MAX_VALUE);
     var reset = new Resumption(0, Optional.of(new GroupNote(72, "", "")), own, own);
-    assertThat(reset.loweredSince(3)).isEqualTo(72);
+    assertThat(reset.withdrawnFrom(3)).isEqualTo(72);
+  }
+
+  private static final Resumption.Log LOG = new Resumption.Log("id", 1, 0, 90, _ -> true);
+
+  /** The bookmark once the group's offset was set, and its reader has come to another. */
+  private static Bookmark read(Bookmark last, long from, long to) {
+    var own = Optional.of(last);
+    var note = Optional.of(new GroupNote(from, "", ""));
+    var start = new Resumption(0, note, own, own).decide(PURPOSE, LOG, _ -> 0).orElseThrow().start();
+    return new Bookmark(start, to, to, null, 0, false, false);
+  }
+
+  private static Resumption after(Bookmark last) {
+    return new Resumption(0, Optional.empty(), Optional.of(last), Optional.of(last));
+  }
+
+  @Test
+  void aLoweredOffsetBringsBackOnlyWhatTheBackupLacks() {
+    Bookmark skipped = read(read(begunIn("id", 0, 1), 0, 10), 20, 30);
+    assertThat(after(read(skipped, 5, 40)).withdrawnFrom(2)).isEqualTo(10);
+    assertThat(after(read(skipped, 15, 40)).withdrawnFrom(2)).isEqualTo(15);
+    assertThat(after(read(skipped, 20, 40)).withdrawnFrom(2)).isEqualTo(Long.MAX_VALUE);
+    Bookmark madeUp = read(skipped, 10, 40);
+    assertThat(after(read(madeUp, 0, 40)).withdrawnFrom(3)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void theBatchThatWasOpenAtABackupKeepsItsEndAndItsNameThroughRestores() {
+    Bookmark last = read(begunIn("id", 0, 1), 0, 50);
+    for (int reading : List.of(1, 2)) {
+      Bookmark decided = after(last).decide("copy " + reading, LOG, _ -> 20).orElseThrow();
+      for (var other : List.of(new Destination.Offer(20, 20), new Destination.Offer(25, 30))) {
+        assertThat(after(last).repeating(decided, reading, other)).isEqualTo(decided);
+      }
+      Bookmark at = after(last).repeating(decided, reading, new Destination.Offer(20, 30));
+      last = Bookmark.JSON.readValue(Bookmark.JSON.writeValueAsString(at), Bookmark.class);
+      assertThat(last.offeredEnd()).isEqualTo(30);
+      assertThat(last.start().namesOf(last.start().resets())).isEqualTo(1);
+    }
+    Bookmark again = read(last, 20, 20);
+    assertThat(again.start().namesOf(4)).isEqualTo(4);
   }
 
   @Test

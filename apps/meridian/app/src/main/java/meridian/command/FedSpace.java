@@ -110,10 +110,22 @@ final class FedSpace implements Destination {
   @Override
   public long savedBelow(String log, List<Reading> formerReadings) {
     return formerReadings.stream()
-        .map(it -> inSameSpace(() -> client.get(target(it.name(), 0))))
-        .flatMapToLong(it -> it.path(FeedEnds.OFFSET).longValueOpt().stream())
+        .flatMapToLong(it ->
+            ends(it.name()).path(FeedEnds.OFFSET).longValueOpt().stream().map(it::resumeAt))
         .findFirst()
         .orElse(0);
+  }
+
+  @Override
+  public Optional<Offer> lastOffer(String reading) {
+    JsonNode ends = ends(reading);
+    return Optional.of(ends.path(FeedEnds.OFFERED))
+        .filter(JsonNode::isNumber)
+        .map(it -> new Offer(ends.path(FeedEnds.OFFSET).asLong(0), it.asLong()));
+  }
+
+  private JsonNode ends(String reading) {
+    return inSameSpace(() -> client.get(target(reading, 0)));
   }
 
   @Override

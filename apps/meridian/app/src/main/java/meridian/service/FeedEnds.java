@@ -8,6 +8,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.wire.access.Need;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import meridian.rules.FeedEnd;
 public final class FeedEnds {
   public static final String PATH = "/v1/feed-end";
   public static final String OFFSET = "offset";
+  public static final String OFFERED = "offered";
 
   private FeedEnds() {}
 
@@ -33,7 +35,19 @@ public final class FeedEnds {
 
   private static CompletableFuture<Response> get(FeedEnd asked, Space space) {
     return saved(space, asked.feed())
-        .thenApply(end -> end.map(FeedEnds::reply).orElseGet(() -> Response.json(Map.of())));
+        .thenCombine(
+            saved(space, offer(asked).feed()),
+            (end, offer) -> {
+              var reply = new HashMap<String, Long>();
+              end.ifPresent(it -> reply.put(OFFSET, it.offset()));
+              offer.ifPresent(it -> reply.put(OFFERED, it.offset()));
+              return Response.json(reply);
+            });
+  }
+
+  /** The feed's second row, which says where a request ends before any of it is saved. */
+  static FeedEnd offer(FeedEnd end) {
+    return new FeedEnd(~end.feed(), end.offset());
   }
 
   private static CompletableFuture<Response> begin(FeedEnd start, Space space) {

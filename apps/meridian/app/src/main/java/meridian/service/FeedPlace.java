@@ -61,7 +61,10 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         });
   }
 
-  /** Writes a request's rows and then its place. A repeat's rows are only judged, for its reply. */
+  /**
+   * Writes a request's rows and then its place. A repeat's rows are only judged, for its reply. A
+   * backup may come between any two of those tuples, so the request's end is announced first.
+   */
   CompletableFuture<Writer.Outcome> write(
       Space space,
       Writer.Saver saver,
@@ -73,8 +76,10 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         .thenCompose(reached ->
             reached
                 ? writer.apply((_, tuples) -> saveNothing(space, tuples))
-                : writer
-                    .apply(saver)
+                : space
+                    .async()
+                    .write(FeedEnds.offer(end))
+                    .thenComposeAsync(_ -> writer.apply(saver), Thread::startVirtualThread)
                     .thenCompose(outcome -> space.async().write(end).thenApply(_ -> outcome)));
   }
 
