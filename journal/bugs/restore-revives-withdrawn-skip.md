@@ -12,4 +12,4 @@
 
 **Test.** `tools/kafka/run.py --mishaps restored_withdrawn_skip`, and `ResumptionTest`.
 
-**What is left.** Meridian's space stores a start and real progress as one number, so its reader goes on where the backup ends, skip included. Capping that number would repeat records. `tools/known-issues/restored-traffic-revives-skip.py` shows it.
+**Later.** [Meridian's reader still skipped](restored-traffic-revives-skip.md).

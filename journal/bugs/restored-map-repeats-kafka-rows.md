@@ -6,4 +6,4 @@
 - **Fix.** `meridian traffic` takes `--restored` like the other connectors, and asks through `/v1/feed-end`. It does not take a group over unasked, since a copy that runs beside its original would split the rows with it. A request now names its space too. Otherwise an old reader whose service had followed the restore would store its own, later place there.
 - **Cost.** Two more calls at each partition's start. It needs the rules of level 6.
 - **Test.** `tools/kafka/run.py --mishaps traffic`.
-- **Open.** A request whose rows are in the backup, but not yet its place, applies again: `tools/known-issues/restore-repeats-open-kafka-request.py`.
+- **Later.** [A request that was open at the backup still applied again](restore-repeats-open-kafka-request.md).
