@@ -167,8 +167,8 @@ public final class Cursor {
 
   /**
    * A name for a batch with some records. It is the same for any owner that repeats the batch, also
-   * after a restore, and another if an operator has it read again. It leaves out the start, which
-   * a restored space may put before some rejected records.
+   * after a restore, and another if an operator has it read again. It leaves out the start, which a
+   * restored space may put before some rejected records.
    */
   public String nameOf(RecordBatch batch) {
     return "%s %d %d %d %s"

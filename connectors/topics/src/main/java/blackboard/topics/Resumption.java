@@ -67,10 +67,11 @@ record Resumption(
   long withdrawnFrom(int reading) {
     List<Jump> jumps = own.map(it -> it.start().jumps()).orElse(List.of());
     long noted = note.filter(GroupNote::isOperators).map(GroupNote::offset).orElse(Long.MAX_VALUE);
-    long lowest = jumps.stream()
-        .filter(it -> it.isLowering() && it.reading() > reading)
-        .mapToLong(Jump::to)
-        .reduce(noted, Math::min);
+    long lowest =
+        jumps.stream()
+            .filter(it -> it.isLowering() && it.reading() > reading)
+            .mapToLong(Jump::to)
+            .reduce(noted, Math::min);
     return Jump.firstSkipped(jumps, reading, lowest);
   }
 
@@ -142,7 +143,8 @@ record Resumption(
     List<Jump> jumps = inLog.map(it -> it.start().jumps()).orElse(List.of());
     var start =
         new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, jumps);
-    if (isLowering || from < done) start = start.with(new Jump(resets, from, done, isLowering, resets));
+    if (isLowering || from < done)
+      start = start.with(new Jump(resets, from, done, isLowering, resets));
     return new Bookmark(
         start,
         done,

@@ -190,7 +190,8 @@ class ResumptionTest {
   private static Bookmark read(Bookmark last, long from, long to) {
     var own = Optional.of(last);
     var note = Optional.of(new GroupNote(from, "", ""));
-    var start = new Resumption(0, note, own, own).decide(PURPOSE, LOG, _ -> 0).orElseThrow().start();
+    var start =
+        new Resumption(0, note, own, own).decide(PURPOSE, LOG, _ -> 0).orElseThrow().start();
     return new Bookmark(start, to, to, null, 0, false, false);
   }
 

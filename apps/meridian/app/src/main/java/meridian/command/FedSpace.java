@@ -110,8 +110,8 @@ final class FedSpace implements Destination {
   @Override
   public long savedBelow(String log, List<Reading> formerReadings) {
     return formerReadings.stream()
-        .flatMapToLong(it ->
-            ends(it.name()).path(FeedEnds.OFFSET).longValueOpt().stream().map(it::resumeAt))
+        .flatMapToLong(
+            it -> ends(it.name()).path(FeedEnds.OFFSET).longValueOpt().stream().map(it::resumeAt))
         .findFirst()
         .orElse(0);
   }
