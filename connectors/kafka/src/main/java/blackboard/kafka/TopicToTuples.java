@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
               connection.identity(),
               isBag ? Cursor.Compaction.STOP : Cursor.Compaction.MENTION,
               this);
+      appendFrom(cursor.log());
       while (true) {
         RecordBatch records = cursor.next();
         cursor.done(insist(to -> save(records, to)));
@@ -71,16 +73,22 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
 
     @Override
     public long savedBelow(String log, List<Reading> formerReadings) {
-      sourceName =
-          "kafka %s %d %s %s"
-              .formatted(log, partition.id.partition(), connection.type(), connection.group());
+      appendFrom(log);
       long started =
           formerReadings.stream()
-              .mapToLong(it -> it.resumeAt(startOf(it.name())))
+              .mapToLong(it -> it.resumeAt(highest(it.name())))
               .filter(it -> it >= 0)
               .findFirst()
               .orElse(0);
       return Math.max(started, insist(Appender::savedBelow));
+    }
+
+    private void appendFrom(String log) {
+      String name =
+          "kafka %s %d %s %s"
+              .formatted(log, partition.id.partition(), connection.type(), connection.group());
+      if (!name.equals(sourceName)) appender = null;
+      sourceName = name;
     }
 
     @Override
@@ -95,18 +103,24 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
 
     @Override
     public void startsAt(String reading, long offset) {
-      var _ = insist(to -> Futures.await(to.skipIn(startName(reading), offset + 1)));
+      raise(reading, offset);
     }
 
-    /** It is stored one higher, so a reading that the space has not heard of gives -1. */
-    private long startOf(String reading) {
-      return insist(_ ->
-          Futures.await(Appender.open(connection.space(), startName(reading))).savedBelow() - 1);
+    /** It is stored one higher, so a name that the space has not heard of gives -1. */
+    @Override
+    public void raise(String name, long number) {
+      var _ = insist(to -> Futures.await(to.skipIn(numberName(name), number + 1)));
+    }
+
+    @Override
+    public long highest(String name) {
+      return persist(() ->
+          Futures.await(Appender.open(connection.space(), numberName(name))).savedBelow() - 1);
     }
 
     /** A source without records, since the progress of the real one could never fall again. */
-    private String startName(String reading) {
-      return "kafka-start %s %s".formatted(connection.type(), reading);
+    private String numberName(String name) {
+      return "kafka-start %s %s".formatted(connection.type(), name);
     }
 
     /** A node refuses all its tuples for one that clashes with a stored row, and names none. */
@@ -167,13 +181,19 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
     }
 
     private <T> T insist(Function<Appender, T> step) {
+      return persist(() -> {
+        if (appender == null) {
+          appender = Futures.await(Appender.open(connection.space(), sourceName));
+          appender.requireType(connection.type());
+        }
+        return step.apply(appender);
+      });
+    }
+
+    private <T> T persist(Supplier<T> step) {
       while (true) {
         try {
-          if (appender == null) {
-            appender = Futures.await(Appender.open(connection.space(), sourceName));
-            appender.requireType(connection.type());
-          }
-          return step.apply(appender);
+          return step.get();
         } catch (BlackboardException e) {
           appender = null;
           switch (e.reason()) {

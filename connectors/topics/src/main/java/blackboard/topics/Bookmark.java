@@ -40,6 +40,20 @@ record Bookmark(
           .thenComparingLong(Bookmark::done)
           .thenComparingLong(it -> it.witness == null ? -1 : it.witness.offset);
 
+  /** The same, but in a log that no longer holds this witness. */
+  Bookmark brokenAt(Witness lost) {
+    return new Bookmark(start, done, offeredEnd, lost, settledPartitions, true, hasUncounted);
+  }
+
+  /** The group's former logs, once it has left this one too. */
+  List<FormerLog> logsSoFar() {
+    var present = new FormerLog(start.topicId, start.log, start.origin, done);
+    return Stream.concat(start.formerLogs.stream(), Stream.of(present)).toList();
+  }
+
+  /** A log that lost its end or its topic, and the offsets between which the group had read it. */
+  record FormerLog(String topicId, String log, long origin, long done) {}
+
   /**
    * What held when the group began, or when an operator last set its offset.
    *
@@ -49,6 +63,8 @@ record Bookmark(
    * @param end the log's end, before which the group takes whatever is left
    * @param origin the group has read nothing of this log before it
    * @param jumps those in this log, with the oldest first
+   * @param formerLogs those that the group has left, with the oldest first
+   * @param predatesLog whether the space is from a backup that ends in a former log
    */
   record Start(
       String purpose,
@@ -58,8 +74,11 @@ record Bookmark(
       int partitions,
       long end,
       long origin,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Jump> jumps) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Jump> jumps,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<FormerLog> formerLogs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesLog) {
     Start {
+      formerLogs = List.copyOf(Objects.requireNonNullElse(formerLogs, List.of()));
       jumps = List.copyOf(Objects.requireNonNullElse(jumps, List.of()));
     }
 
@@ -71,12 +90,16 @@ record Bookmark(
         int partitions,
         long end,
         long origin) {
-      this(purpose, topicId, log, resets, partitions, end, origin, List.of());
+      this(purpose, topicId, log, resets, partitions, end, origin, List.of(), List.of(), false);
     }
 
     Start with(Jump jump) {
       List<Jump> more = Stream.concat(jumps.stream(), Stream.of(jump)).toList();
-      return new Start(purpose, topicId, log, resets, partitions, end, origin, more);
+      return new Start(purpose, topicId, log, resets, partitions, end, origin, more, formerLogs, predatesLog);
+    }
+
+    Start after(List<FormerLog> logs) {
+      return new Start(purpose, topicId, log, resets, partitions, end, origin, jumps, logs, predatesLog);
     }
 
     /** The reading whose names another gives to its batches. */

@@ -36,6 +36,7 @@ public final class Cursor {
   private final OwnedPartition partition;
   private final Compaction compaction;
   private final Start start;
+  private final SavedWitness savedWitness;
   private long done;
   private long repeatEnd;
   private @Nullable Witness witness;
@@ -57,6 +58,7 @@ public final class Cursor {
     this.partition = partition;
     this.compaction = compaction;
     start = at.start();
+    savedWitness = new SavedWitness(source, partition, destination, start.log());
     done = at.done();
     repeatEnd = at.offeredEnd();
     witness = at.witness();
@@ -79,7 +81,7 @@ public final class Cursor {
         new Resumption(
             partition.id.partition(),
             partition.inherited.filter(it -> it.countsFor(purpose)),
-            own,
+            checkedBySpace(source, partition, destination, purpose, own),
             Optional.ofNullable(bookmarks.get(0)));
     var log =
         new Resumption.Log(
@@ -124,12 +126,31 @@ public final class Cursor {
               .formatted(partition.id, partition.howToReset("--to-datetime TIME")));
     }
     if (at.isBroken()) throw cursor.lostEnd();
+    Optional<String> passedOver = resumption.passedOver(at, log, savedBelow);
     if (at.done() > log.oldest()) cursor.witnessEnd(new RecordBatch(0, at.done(), List.of()));
     cursor.mark(at.offeredEnd(), false);
     cursor.tellStart();
-    resumption.passedOver(at).ifPresent(it -> System.err.println(partition.id + ": " + it));
+    passedOver.ifPresent(it -> System.err.println(partition.id + ": " + it));
     partition.startAt(at.done());
     return cursor;
+  }
+
+  /** The bookmark, but broken if the log lacks something later that the space was given. */
+  private static Optional<Bookmark> checkedBySpace(
+      Source source,
+      OwnedPartition partition,
+      Destination destination,
+      String purpose,
+      Optional<Bookmark> own) {
+    String topicId = partition.topicId.toString();
+    Bookmark last =
+        own.orElseGet(() ->
+            new Bookmark(new Start(purpose, topicId, topicId, 0, 1, 0, 0), 0, 0, null, 0, false, false));
+    if (last.isBroken() || !last.start().topicId().equals(topicId)) return own;
+    return new SavedWitness(source, partition, destination, last.start().log())
+        .lostBeyond(last.witness())
+        .map(last::brokenAt)
+        .or(() -> own);
   }
 
   /** Whether a restored space begins here, and no operator has said where. */
@@ -180,6 +201,11 @@ public final class Cursor {
             source.group);
   }
 
+  /** As in {@link Destination#savedBelow}. */
+  public String log() {
+    return start.log();
+  }
+
   /** A name for this reading of the partition, within which offsets only rise. */
   public String name() {
     return name(source, partition, start.log(), start.resets());
@@ -208,6 +234,7 @@ public final class Cursor {
     witnessEnd(batch);
     hasUncounted |= !destination.keepsOffsets();
     mark(batch.end(), false);
+    if (witness != null && destination.keepsOffsets()) savedWitness.save(witness);
     return batch;
   }
 
@@ -303,13 +330,24 @@ public final class Cursor {
   /** The refusal is stored, since a log that has grown again may no longer show the loss. */
   private KafkaException lostEnd() {
     mark(done, true);
+    if (witness == null && start.predatesLog()) {
+      return new KafkaException(
+          "%s: %s. To read those that Kafka has, %s"
+              .formatted(partition.id, Resumption.PREDATES_LOG, partition.howToReset("--to-offset " + done)));
+    }
+    Optional<Witness> lost = Optional.ofNullable(witness);
+    // A space that has not come as far as the loss, as after a restore, needs the records between.
     String where =
-        Optional.ofNullable(witness)
-            .flatMap(it -> partition.insist(() -> source.probe.divergence(partition.id, it)))
-            .map(String::valueOf)
+        lost.flatMap(it -> partition.insist(() -> source.probe.divergence(partition.id, it)))
+            .map(it -> String.valueOf(Math.min(it, done)))
             .orElse("FIRST_NEW_OFFSET");
+    long read = Math.max(done, lost.map(it -> it.offset() + 1).orElse(0L));
     return new KafkaException(
-        "%s no longer has the records that were read up to offset %d: Kafka has lost the end of its log, or the topic was made again. New records may have their offsets. To read those, %s"
-            .formatted(partition.id, done, partition.howToReset("--to-offset " + where)));
+        "%s no longer has the records that were read up to offset %d: Kafka has lost the end of its log, or the topic was made again. New records may have their offsets. %sTo read those, %s"
+            .formatted(
+                partition.id,
+                read,
+                done < read ? "The space has come only to offset %d, so set no higher one. ".formatted(done) : "",
+                partition.howToReset("--to-offset " + where)));
   }
 }

@@ -35,6 +35,12 @@ public interface Destination {
     return Optional.empty();
   }
 
+  /** Has it keep a number under a name, unless it has a higher one there. */
+  void raise(String name, long number);
+
+  /** The highest number that it was given under a name, or else -1. */
+  long highest(String name);
+
   /** Whether it learns the offsets of what it is given now. An upgrade can make that true. */
   boolean keepsOffsets();
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -96,13 +97,18 @@ final class LogProbe implements AutoCloseable {
    * away, the leaders' epochs alone decide.
    */
   boolean stillHolds(TopicPartition id, Witness witness) {
+    return stillHolds(id, witness, hash -> Objects.equals(hash, witness.hash()));
+  }
+
+  /** The same, for a caller that has only a part of the hash. */
+  boolean stillHolds(TopicPartition id, Witness witness, Predicate<@Nullable Long> isItsHash) {
     return ask(
         id,
         log ->
             log.divergence(witness).isEmpty()
                 && log.read(witness.offset())
                     .flatMap(it -> it.at(witness.offset()))
-                    .map(it -> Objects.equals(witnessOf(it, it.value()).hash(), witness.hash()))
+                    .map(it -> isItsHash.test(witnessOf(it, it.value()).hash()))
                     .orElse(true));
   }
 

@@ -1,5 +1,6 @@
 package blackboard.topics;
 
+import blackboard.topics.Bookmark.FormerLog;
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.function.ToLongFunction;
  */
 record Resumption(
     int partition, Optional<GroupNote> note, Optional<Bookmark> own, Optional<Bookmark> first) {
+  static final String PREDATES_LOG =
+      "the backup is from before Kafka lost the end of this log, or the topic was made again, so some records that it lacks may be gone";
+
   /** The partition as it is now. */
   record Log(String topicId, int partitions, long oldest, long end, Predicate<Witness> holds) {}
 
@@ -31,7 +35,7 @@ record Resumption(
       // That reset counts here too, or the old topic's bookmark would outrank this one.
       var start = new Start(purpose, log.topicId, log.topicId, last.start().resets() + 1, 1, 0, 0);
       long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
-      return Optional.of(new Bookmark(start, done, done, null, 0, false, false));
+      return Optional.of(new Bookmark(start.after(last.logsSoFar()), done, done, null, 0, false, false));
     }
     if (!last.start().purpose().equals(purpose)) {
       return Optional.of(afterRestore(last, purpose, log, savedBelow));
@@ -49,18 +53,22 @@ record Resumption(
   }
 
   /** Words for the records that go unread since an operator has set the offset, if any do. */
-  Optional<String> passedOver(Bookmark decided) {
+  Optional<String> passedOver(Bookmark decided, Log log, ToLongFunction<String> savedBelow) {
     if (note.filter(GroupNote::isOperators).isEmpty()) return Optional.empty();
     if (notedOffset() < decided.done()) {
       return Optional.of(
           "the group's offset was set to %d, but reading goes on at %d, since the space has come so far. If records between were skipped, only a new --group can read them"
               .formatted(notedOffset(), decided.done()));
     }
-    return own.filter(it -> it.start().log().equals(decided.start().log()))
-        .filter(it -> it.done() < decided.done())
-        .map(it ->
-            "skipping offsets %d to %d, since the group's offset was set beyond them"
-                .formatted(it.done(), decided.done() - 1));
+    // A restored space may be far behind its group, so only its own progress counts.
+    var withoutReset = new Resumption(partition, Optional.empty(), own, first);
+    return own.flatMap(_ -> withoutReset.decide(decided.start().purpose(), log, savedBelow))
+        .flatMap(it ->
+            it.done() < decided.done()
+                ? Optional.of(
+                    "skipping offsets %d to %d, since the group's offset was set beyond them"
+                        .formatted(it.done(), decided.done() - 1))
+                : Optional.of(PREDATES_LOG).filter(_ -> it.start().predatesLog()));
   }
 
   /** The first record that was skipped in that reading, and has since been asked for, if any. */
@@ -103,7 +111,14 @@ record Resumption(
     Start was = last.start();
     long saved = savedBelow.applyAsLong(was.log());
     long done = Math.max(saved, was.origin());
-    boolean mayPredateLoss = saved == 0 && !was.log().equals(log.topicId);
+    boolean predatesLog = saved == 0 && !was.log().equals(log.topicId);
+    for (FormerLog former : saved == 0 ? was.formerLogs().reversed() : List.<FormerLog>of()) {
+      long had = savedBelow.applyAsLong(former.log());
+      long lacksFrom = Math.max(had, former.origin());
+      predatesLog |= lacksFrom < former.done();
+      if (former.topicId().equals(log.topicId)) done = Math.min(done, lacksFrom);
+      if (had > 0) break;
+    }
     var start =
         new Start(
             purpose,
@@ -113,9 +128,13 @@ record Resumption(
             was.partitions(),
             was.end(),
             was.origin(),
-            was.jumps());
-    return new Bookmark(
-        start, done, done, null, 0, mayPredateLoss || !isIntact(last, log), last.hasUncounted());
+            was.jumps(),
+            was.formerLogs(),
+            predatesLog);
+    boolean isIntact = isIntact(last, log);
+    // A lost witness shows where the new records begin.
+    Witness lost = isIntact ? null : last.witness();
+    return new Bookmark(start, done, done, lost, 0, predatesLog || !isIntact, last.hasUncounted());
   }
 
   /** Nothing says which partitions a topic had at that reset, so it counts for all that it left. */
@@ -141,8 +160,10 @@ record Resumption(
         inLog.filter(it -> it.start().purpose().equals(purpose)).map(Bookmark::done).orElse(saved);
     boolean isLowering = inLog.filter(it -> done < it.done()).isPresent();
     List<Jump> jumps = inLog.map(it -> it.start().jumps()).orElse(List.of());
+    List<FormerLog> formerLogs =
+        inLog.map(it -> it.start().formerLogs()).or(() -> own.map(Bookmark::logsSoFar)).orElse(List.of());
     var start =
-        new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, jumps);
+        new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, jumps, formerLogs, false);
     if (isLowering || from < done)
       start = start.with(new Jump(resets, from, done, isLowering, resets));
     return new Bookmark(

@@ -142,7 +142,17 @@ final class FedSpace implements Destination {
 
   @Override
   public void startsAt(String reading, long offset) {
-    var _ = inSameSpace(() -> client.post(target(reading, offset), ""));
+    if (highest(reading) < 0) raise(reading, offset);
+  }
+
+  @Override
+  public void raise(String name, long number) {
+    var _ = inSameSpace(() -> client.post(target(name, number), ""));
+  }
+
+  @Override
+  public long highest(String name) {
+    return keepsPlaces() ? ends(name).path(FeedEnds.OFFSET).asLong(-1) : -1;
   }
 
   private String target(String reading, long offset) {

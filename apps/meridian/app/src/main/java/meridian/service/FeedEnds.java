@@ -26,7 +26,7 @@ public final class FeedEnds {
     RouteInput input = RouteInput.parameters(FeedPlace.PARAMETER);
     routes
         .get(PATH, Need.WRITE, input, call -> get(place(call, link), link.space()))
-        .post(PATH, Need.WRITE, input, call -> begin(place(call, link), link.space()));
+        .post(PATH, Need.WRITE, input, call -> raise(place(call, link), link.space()));
   }
 
   private static FeedEnd place(Call call, SpaceLink link) {
@@ -50,10 +50,10 @@ public final class FeedEnds {
     return new FeedEnd(~end.feed(), end.offset());
   }
 
-  private static CompletableFuture<Response> begin(FeedEnd start, Space space) {
+  private static CompletableFuture<Response> raise(FeedEnd start, Space space) {
     return saved(space, start.feed())
         .thenCompose(end ->
-            end.map(CompletableFuture::completedFuture)
+            end.filter(it -> it.offset() >= start.offset()).map(CompletableFuture::completedFuture)
                 .orElseGet(() -> space.async().write(start).thenApply(_ -> start)))
         .thenApply(FeedEnds::reply);
   }
