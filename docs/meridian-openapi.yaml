@@ -405,8 +405,8 @@ paths:
                   offered: { $ref: "#/components/schemas/Whole", description: The rows before this offset may be saved. }
         default: { $ref: "#/components/responses/Error" }
     post:
-      operationId: beginFeed
-      summary: For the Kafka reader, stores where it starts, unless the space knows the feed.
+      operationId: raiseFeed
+      summary: For the Kafka reader, stores a feed's offset, unless the space has a higher one.
       parameters:
         - $ref: "#/components/parameters/feed"
       responses:

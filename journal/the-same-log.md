@@ -15,7 +15,7 @@ The note vanishes when the group expires, is reset, or loses its topic. And neit
 
 The group's commits stay as they were, since only they fence an old owner. `Resumption` takes the furthest of the three memories. An offset without a note can only be an operator's, so a reset is the consent that ends a refusal, and no flag is needed.
 
-The topic is synced at each record. Otherwise the power cut that shortens a log would take its bookmark back too.
+The topic is synced at each record. Otherwise the power cut that shortens a log would take its bookmark back too. An unclean election still can, so [the space keeps a witness as well](bugs/unclean-election-skips-records.md).
 
 My first version took a new topic's id from Kafka's reply, which withholds it from a user who may not read the topic's settings. With just the documented rights, each first start failed. `--mishaps least_rights` now runs with those.
 

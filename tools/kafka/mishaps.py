@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import backlog_mishaps
 import connector_mishaps
 import log_mishaps
+import loss_mishaps
 import traffic_mishaps
 from rig import Broken, Rig, require, say
 from stale_broker import stale_broker
@@ -29,6 +30,8 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.fast_clock,
     log_mishaps.expiry,
     log_mishaps.remade_topic,
+    loss_mishaps.restored_after_remade_topic,
+    loss_mishaps.restored_skip,
     log_mishaps.compaction,
     log_mishaps.transactions,
     log_mishaps.added_partition,
@@ -55,7 +58,12 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.oauth,
 ]
 # These stop the broker.
-ALONE: list[Case] = [log_mishaps.lost_end]
+ALONE: list[Case] = [
+    log_mishaps.lost_end,
+    loss_mishaps.lost_bookmarks,
+    loss_mishaps.lost_only_bookmarks,
+    loss_mishaps.restored_after_lost_end,
+]
 # These wait for minutes, and run only if they are named.
 SLOW: list[Case] = [connector_mishaps.quota, traffic_mishaps.late_successor]
 

@@ -227,6 +227,35 @@ class ResumptionTest {
   }
 
   @Test
+  void aResetAfterARestoreNamesWhatTheBackupLacks() {
+    var own = Optional.of(begunIn("id", 0, 1));
+    var reset = new Resumption(0, Optional.of(new GroupNote(20, "", "")), own, own);
+    Bookmark decided = reset.decide("copy", LOG, _ -> 10).orElseThrow();
+    assertThat(reset.passedOver(decided, LOG, _ -> 10).orElseThrow()).contains("10 to 19");
+  }
+
+  private static Bookmark restored(Bookmark last, String formerLog, long had) {
+    return after(Bookmark.JSON.readValue(Bookmark.JSON.writeValueAsString(last), Bookmark.class))
+        .decide("copy", LOG, log -> log.equals(formerLog) ? had : 0)
+        .orElseThrow();
+  }
+
+  @Test
+  void aBackupFromAFormerTopicGoesOnOnlyIfItLacksNothing() {
+    Bookmark last = read(begunIn("old", 0, 1), 0, 5);
+    assertThat(restored(last, "old", 10).isBroken()).isTrue();
+    assertThat(restored(last, "old", 70).isBroken()).isFalse();
+    assertThat(restored(last, "id", 3).isBroken()).isFalse();
+  }
+
+  @Test
+  void aBackupFromBeforeALostEndResumesAtItsOwnEndOrAtTheNewRecords() {
+    Bookmark last = read(begunIn("id", 0, 1).brokenAt(new Witness(69, 0, null)), 20, 40);
+    assertThat(restored(last, "id", 10).done()).isEqualTo(10);
+    assertThat(restored(last, "id", 30).done()).isEqualTo(20);
+  }
+
+  @Test
   void aStoredBookmarkStillReads() {
     String stored =
         """
