@@ -95,11 +95,13 @@ record Bookmark(
 
     Start with(Jump jump) {
       List<Jump> more = Stream.concat(jumps.stream(), Stream.of(jump)).toList();
-      return new Start(purpose, topicId, log, resets, partitions, end, origin, more, formerLogs, predatesLog);
+      return new Start(
+          purpose, topicId, log, resets, partitions, end, origin, more, formerLogs, predatesLog);
     }
 
     Start after(List<FormerLog> logs) {
-      return new Start(purpose, topicId, log, resets, partitions, end, origin, jumps, logs, predatesLog);
+      return new Start(
+          purpose, topicId, log, resets, partitions, end, origin, jumps, logs, predatesLog);
     }
 
     /** The reading whose names another gives to its batches. */

@@ -145,7 +145,8 @@ public final class Cursor {
     String topicId = partition.topicId.toString();
     Bookmark last =
         own.orElseGet(() ->
-            new Bookmark(new Start(purpose, topicId, topicId, 0, 1, 0, 0), 0, 0, null, 0, false, false));
+            new Bookmark(
+                new Start(purpose, topicId, topicId, 0, 1, 0, 0), 0, 0, null, 0, false, false));
     if (last.isBroken() || !last.start().topicId().equals(topicId)) return own;
     return new SavedWitness(source, partition, destination, last.start().log())
         .lostBeyond(last.witness())
@@ -333,7 +334,10 @@ public final class Cursor {
     if (witness == null && start.predatesLog()) {
       return new KafkaException(
           "%s: %s. To read those that Kafka has, %s"
-              .formatted(partition.id, Resumption.PREDATES_LOG, partition.howToReset("--to-offset " + done)));
+              .formatted(
+                  partition.id,
+                  Resumption.PREDATES_LOG,
+                  partition.howToReset("--to-offset " + done)));
     }
     Optional<Witness> lost = Optional.ofNullable(witness);
     // A space that has not come as far as the loss, as after a restore, needs the records between.
@@ -347,7 +351,9 @@ public final class Cursor {
             .formatted(
                 partition.id,
                 read,
-                done < read ? "The space has come only to offset %d, so set no higher one. ".formatted(done) : "",
+                done < read
+                    ? "The space has come only to offset %d, so set no higher one. ".formatted(done)
+                    : "",
                 partition.howToReset("--to-offset " + where)));
   }
 }

@@ -35,7 +35,8 @@ record Resumption(
       // That reset counts here too, or the old topic's bookmark would outrank this one.
       var start = new Start(purpose, log.topicId, log.topicId, last.start().resets() + 1, 1, 0, 0);
       long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
-      return Optional.of(new Bookmark(start.after(last.logsSoFar()), done, done, null, 0, false, false));
+      return Optional.of(
+          new Bookmark(start.after(last.logsSoFar()), done, done, null, 0, false, false));
     }
     if (!last.start().purpose().equals(purpose)) {
       return Optional.of(afterRestore(last, purpose, log, savedBelow));
@@ -161,9 +162,22 @@ record Resumption(
     boolean isLowering = inLog.filter(it -> done < it.done()).isPresent();
     List<Jump> jumps = inLog.map(it -> it.start().jumps()).orElse(List.of());
     List<FormerLog> formerLogs =
-        inLog.map(it -> it.start().formerLogs()).or(() -> own.map(Bookmark::logsSoFar)).orElse(List.of());
+        inLog
+            .map(it -> it.start().formerLogs())
+            .or(() -> own.map(Bookmark::logsSoFar))
+            .orElse(List.of());
     var start =
-        new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, jumps, formerLogs, false);
+        new Start(
+            purpose,
+            log.topicId,
+            name,
+            resets,
+            log.partitions,
+            log.end,
+            origin,
+            jumps,
+            formerLogs,
+            false);
     if (isLowering || from < done)
       start = start.with(new Jump(resets, from, done, isLowering, resets));
     return new Bookmark(

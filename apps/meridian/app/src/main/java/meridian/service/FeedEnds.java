@@ -53,7 +53,8 @@ public final class FeedEnds {
   private static CompletableFuture<Response> raise(FeedEnd start, Space space) {
     return saved(space, start.feed())
         .thenCompose(end ->
-            end.filter(it -> it.offset() >= start.offset()).map(CompletableFuture::completedFuture)
+            end.filter(it -> it.offset() >= start.offset())
+                .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> space.async().write(start).thenApply(_ -> start)))
         .thenApply(FeedEnds::reply);
   }
