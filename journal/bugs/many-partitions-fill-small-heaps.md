@@ -17,4 +17,4 @@
 - **Cost.** On such a node, a lost chunk may be asked after later: with 1,000 replicas, by 40 ms for each of its leader's busy channels. A slow node keeps its leads if its partners have over about 90 replicas and are nearly full.
 - **Open.** In four of those five runs the write still ended as `outcome_unknown`, and the work took 36 to about 70 s. The messages that wait for commits are still not in the account of memory.
 - **Test.** `LimpingTest.partnersAreHandedNoLeadsThatWouldFillThem`, for the second. Only the outside script shows the other two.
-- **Expected to fail.** The script `many-partitions-leave-write-unknown` shows the unknown write.
+- **Expected to fail.** The script `many-partitions-leave-write-unknown` shows the unknown write. `WaitingMessagesTest` shows that the messages are not counted, with one leader that repeats its own. It does not fill a node.

@@ -8,7 +8,7 @@
 
 **Fix.** A service's regular question to the control group's nodes now carries a random id and the version of its map. Each node keeps the last one of each open connection. After the nodes have confirmed, the command waits until some node has heard a new enough version from every id that is listed. A process that ends closes its connections, and one that is paused or cut off does not.
 
-**Cost.** A revocation takes up to about a second longer beside services. A service whose machine has died makes it exit with 1 until TCP drops the connection. It begins with level 6.
+**Cost.** A revocation takes up to about a second longer beside services. A service whose machine has died makes it exit with 1 until TCP drops the connection, which the script `dead-service-fails-revoke` shows for 90 s. It begins with level 6.
 
 **Test.** `AccessTest.aRevocationNamesASilentServiceUntilThatHasHeardOrEnded`.
 

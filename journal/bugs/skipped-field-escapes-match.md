@@ -11,5 +11,6 @@
 **Considered.** Filling them in when the bag loses its merge would let a retry erase the waiting value, if the merge came back first.
 
 **Left,** by reading. `hasDataAfter` counts the mark as data. An older client's take thus refuses such a tuple even if the later field that it gives is zero too. It loses nothing.
+A trial on an embedded node did not show that. While the tuple was parked, no take got it, with either record. After a retry the older record took it, whether or not the bag had lost its merge by then.
 
 **Test.** `SkippedFieldsTest.aParkedArrivalMatchesTheDefaultsOfItsSkippedFields`.

@@ -109,6 +109,34 @@ class WatchesInRunsTest {
     assertThat(follower.news()).isEqualTo(values);
   }
 
+  /** Expected to fail: only partition 0 can say that the run has not ended. */
+  @Test
+  void knownIssueAnEmptyPollDuringARunNeedsPartitionZero() {
+    assertThat(pollsWithoutPartitionZero(FormatLevel.V5)).isTrue();
+    assertThat(pollsWithoutPartitionZero(FormatLevel.V6)).isFalse();
+  }
+
+  /** Whether a watch of partition 1 alone, which keeps its majority, can be read to its end. */
+  private static boolean pollsWithoutPartitionZero(FormatLevel level) {
+    Script script = new Script(6, 2, new Hops(), level);
+    var follower = new Follower(script, Match.of(Gauge.class).at(1L));
+    script.await(script.space.write(new Hop(1, 2000, 0)));
+    script.runFor(100 * MILLIS);
+    var _ = follower.news();
+    var spared = script.placement(script.partition(1)).holders();
+    var lost = new ArrayList<>(script.placement(script.partition(0)).holders());
+    lost.removeAll(spared);
+    assertThat(lost).hasSizeGreaterThan(1);
+    script.cluster.nodes().stream().filter(it -> lost.contains(it.id())).forEach(SimNode::kill);
+    try {
+      var _ = follower.news();
+      return true;
+    } catch (SimulationFailure e) {
+      assertThat(e).hasMessageContaining("has not heard whether its run has ended");
+      return false;
+    }
+  }
+
   /** Expected to fail: 0.5.0 has no way to store which events belong to the open run. */
   @Test
   void knownIssueUntilTheUpgradeIsFinalizedAWatchGetsHalfDoneRows() {
