@@ -7,7 +7,19 @@ import os
 import time
 
 from harness import services
-from harness.services import CONTROL, address, call, command, grid, judge, load, node, ok, say, serve
+from harness.services import (
+    CONTROL,
+    address,
+    call,
+    command,
+    grid,
+    judge,
+    load,
+    node,
+    ok,
+    say,
+    serve,
+)
 
 OLD_SERVICE, NEW_SERVICE = 0, 1
 
