@@ -133,7 +133,7 @@ class KeyOrderTest {
   @ValueSource(ints = {1, PARTITIONS})
   void aTaskThatWaitsOutABurstIsNotOvertakenByAnotherRule(int partitions) {
     Script script = new Script(3, partitions, new Visiting(false));
-    List<Record> tuples = visitsAndStamps(40, 20_000);
+    List<Record> tuples = visitsAndStamps(-1, 40, 20_000);
     script.await(script.space.write(tuples));
     script.finish();
 
@@ -179,9 +179,9 @@ class KeyOrderTest {
     }
   }
 
-  private static List<Record> visitsAndStamps(int count, int copies) {
+  private static List<Record> visitsAndStamps(long key, int count, int copies) {
     return LongStream.range(0, count)
-        .<Record>mapToObj(n -> n % 2 == 0 ? new Visit(0, n, 0, copies) : new Stamp(0, n))
+        .<Record>mapToObj(n -> n % 2 == 0 ? new Visit(key, n, 0, copies) : new Stamp(key, n))
         .toList();
   }
 
@@ -196,13 +196,19 @@ class KeyOrderTest {
 
   @Test
   void aTaskThatWaitsForAFullChannelIsNotOvertakenByAnotherRule() {
-    assertThat(keepsOrder(new Printing(Tills.FAR, false), visitsAndStamps(400, 100))).isTrue();
+    assertThat(keepsOrder(new Printing(Tills.FAR, false), visitsAndStamps(0, 400, 100))).isTrue();
   }
 
   /** Expected to fail: in strict order a recursion would go breadth first, and fill the memory. */
   @Test
   void knownIssueARecursiveRuleLosesItsOrderInABurst() {
-    assertThat(keepsOrder(new Printing(Tills.FAR, true), visitsAndStamps(400, 100))).isFalse();
+    assertThat(keepsOrder(new Printing(Tills.FAR, true), visitsAndStamps(0, 400, 100))).isFalse();
+  }
+
+  /** Expected to fail: the consumers at its own key must be able to pass it. */
+  @Test
+  void knownIssueARuleThatFeedsItsOwnKeyIsOvertakenInABurst() {
+    assertThat(keepsOrder(new Visiting(false), visitsAndStamps(0, 40, 20_000))).isFalse();
   }
 
   /** All at one key, each visit makes 1,000 stamps, and each stamp a page that is dropped. */
@@ -236,7 +242,7 @@ class KeyOrderTest {
   @ValueSource(ints = {100, 1000})
   void tasksThatMakeRoomStillPassOnceTheSpaceIsFull(int copies) {
     Script script = new Script(3, 2, new Printing(0, false), 32L << 20);
-    List<Record> tuples = visitsAndStamps(120_000 / copies, copies);
+    List<Record> tuples = visitsAndStamps(0, 120_000 / copies, copies);
     script.await(script.space.write(tuples));
     script.finish();
 

@@ -226,7 +226,7 @@ public final class Runner {
       tally.emissions.note(task.rule, attempt.outputs.emitted(i).type);
     }
     if (!tally.emissions.feedsItself(task.rule)) {
-      return attempt.lacksRoom || throttle.holdsUpTooMany() ? Outcome.HELD : Outcome.PAUSED;
+      return throttle.mayPause(attempt) ? Outcome.PAUSED : Outcome.HELD;
     }
     if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {
       context.trace(

@@ -31,6 +31,9 @@ public final class Throttle {
 
   private static final int BACKLOG_TASKS = 1 << 16;
 
+  /** What queues behind paused tasks may grow many times over once it fires. */
+  private static final int PAUSED_SHARES_OF_FREE = 64;
+
   /** Each release is tried in vain if room runs out again, so they come in portions. */
   private static final int RELEASES_PER_BATCH = 4096;
 
@@ -89,6 +92,9 @@ public final class Throttle {
 
   /** Charged, and not yet spent in this batch. */
   private long creditBytes;
+
+  /** As it was when the present pauses began. */
+  private long freeBytesAtPause;
 
   private long spareSpentBytes;
   private boolean progressed;
@@ -154,9 +160,25 @@ public final class Throttle {
     return agenda.readyCount() + intake.emittedCount() + agenda.lanes.inPausedLanesCount();
   }
 
-  /** A producer's own consumers may be queuing behind it, and would fill the memory. */
-  boolean holdsUpTooMany() {
-    return agenda.lanes.inPausedLanesCount() >= BACKLOG_TASKS / 2;
+  /** Whether a held task may keep all others at its key behind it, though they might consume. */
+  boolean mayPause(Attempt attempt) {
+    return !attempt.lacksRoom && !feedsOwnKey(attempt) && !holdsUpTooMany();
+  }
+
+  private boolean feedsOwnKey(Attempt attempt) {
+    Task task = attempt.task;
+    return IntStream.range(0, attempt.outputs.emittedCount())
+        .mapToObj(attempt.outputs::emitted)
+        .anyMatch(it -> it.high == task.high && it.low == task.low && plan.mayMakeRoom(it.type));
+  }
+
+  /** Other producers' consumers may be queuing at paused keys, and would fill the memory. */
+  private boolean holdsUpTooMany() {
+    long count = agenda.lanes.inPausedLanesCount();
+    long freeBytes = room.freeBytes();
+    freeBytesAtPause = count == 0 ? freeBytes : freeBytesAtPause;
+    return count >= BACKLOG_TASKS / 2
+        || freeBytesAtPause - freeBytes > freeBytesAtPause / PAUSED_SHARES_OF_FREE;
   }
 
   void holdWide(Attempt attempt) {
