@@ -30,7 +30,9 @@ def test(folder: str) -> bool:
     with Cluster(folder, nodes=1) as c:
         took = []
         for space, body in ("a", ""), ("b", "row.orElse(EMPTY).items().removeIf(n -> n == 0);"):
-            status, reply = c.deploy(space, PROGRAM % ("TreeMap" if CONTROL else "EnumMap", body), 1)
+            status, reply = c.deploy(
+                space, PROGRAM % ("TreeMap" if CONTROL else "EnumMap", body), 1
+            )
             if status != 200:
                 raise Harness(f"no deploy: {reply}")
             before = cpu(c)

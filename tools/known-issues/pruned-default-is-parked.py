@@ -17,7 +17,9 @@ public void define(Rules rules) {
     row.set(new Stock(job.id(), stock.counts()));
     out.emit(done, new Done(job.id()));
   });
-}""" % ("values().removeIf(n -> n == 0)" if CONTROL else "entrySet().removeIf(it -> it.getValue() == 0)")
+}""" % (
+    "values().removeIf(n -> n == 0)" if CONTROL else "entrySet().removeIf(it -> it.getValue() == 0)"
+)
 
 
 def test(folder: str) -> bool:
