@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-# One rule only reads a constant EnumMap in a loop. Another, which never fires, prunes a row that has a
-# constant default. Passes if the first takes at most four times the processor time that it does alone.
+# One rule only reads a constant EnumMap in a loop. Another, which never fires, prunes a row that
+# has a constant default.
+# Passes if the first takes at most four times the processor time that it does alone.
 # CONTROL=1 makes the constant a TreeMap.
 
 from harness.cluster import CONTROL, Cluster, Harness, main
 
-PROGRAM = """record Job(long id) {} record Tidy(long id) {} record Cart(long id, List<Long> items) {}
+PROGRAM = """record Job(long id) {} record Tidy(long id) {}
+record Cart(long id, List<Long> items) {}
 enum Kind { A, B, C }
 static final Map<Kind, Long> RATES = new %s<>(Map.of(Kind.A, 1L, Kind.B, 2L, Kind.C, 3L));
 static final Cart EMPTY = new Cart(0, new ArrayList<>());
@@ -17,7 +19,8 @@ public void define(Rules rules) {
     for (int i = 0; i < 100; i++) for (var rate : RATES.entrySet()) sum += rate.getValue();
     if (sum != 600) throw new IllegalStateException();
   });
-  rules.rule("tidy", rules.bag(Tidy.class, ids, Tidy::id)).with(carts.slot(Tidy::id)).fire((it, row, out) -> { %s });
+  rules.rule("tidy", rules.bag(Tidy.class, ids, Tidy::id)).with(carts.slot(Tidy::id))
+      .fire((it, row, out) -> { %s });
 }"""
 
 

@@ -5,13 +5,15 @@
 
 from harness.cluster import CONTROL, Cluster, Harness, main
 
-PROGRAM = """record Job(long id) {} record Done(long id) {} record Stock(long id, Map<String, Long> counts) {}
+PROGRAM = """record Job(long id) {} record Done(long id) {}
+record Stock(long id, Map<String, Long> counts) {}
 static final Stock START = new Stock(0, new TreeMap<>(Map.of("gold", 100L)));
 public void define(Rules rules) {
   var ids = rules.hashed(Long.class);
   var done = rules.bag(Done.class, ids, Done::id);
   var stocks = rules.table(Stock.class, ids, Stock::id);
-  rules.rule("prune", rules.bag(Job.class, ids, Job::id)).with(stocks.slot(Job::id)).fire((job, row, out) -> {
+  rules.rule("prune", rules.bag(Job.class, ids, Job::id)).with(stocks.slot(Job::id))
+      .fire((job, row, out) -> {
     Stock stock = row.orElse(START);
     stock.counts().%s;
     row.set(new Stock(job.id(), stock.counts()));
