@@ -13,6 +13,16 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-after-checkpoint` | [A replica cannot replay a version from before its checkpoint](bugs/page-expires-in-restart.md). A fix was undone, since it filled disks. |
 | `old-copies-on-majority` | [They can equal what a power cut leaves](telling-an-old-copy.md#what-cannot-be-told). |
+| `restored-namesake-keeps-tokens` | [A restore compares only names](bugs/restored-namesake-keeps-tokens.md). A fix was undone, since it ended good tokens in a recovery. |
+| `revoked-token-works-at-service`, `dead-service-fails-revoke` | [The cluster knows a service only by its connections](bugs/revoked-token-works-at-service.md). |
+| `fast-node-ends-incident-early`, `two-fast-of-five-fire-early` | [A node trusts the clocks that have answered](bugs/fast-node-ends-incident-early.md). A lone node cannot be mended. |
+| `default-in-own-map-keeps-state`, `for-each-hides-shared-state`, `stream-hides-shared-state` | [The search loses track of the shared object](bugs/default-part-keeps-state.md). Checking every change would end that, but slow each array store. |
+| `pruned-default-is-parked`, `constant-enum-map-slows-rule` | [Costs of the check in the running task](bugs/default-part-keeps-state.md). |
+| `large-run-ends-watch` | [A run's events are held until it ends](bugs/watch-shows-half-done-run.md). |
+| `unfinalized-traffic-misses-lost-end`, `kafka-traffic-waits-for-runs` | [The space keeps the reader's witness](bugs/unclean-election-skips-records.md) only once finalized, and each save begins with a read. |
+| `slow-reader-ends-mixed-pipeline` | [The client looks like one that has left](bugs/slow-reader-ends-mixed-pipeline.md). Unread requests could be held as bytes. |
+| `shut-out-service-stays-ready` | [`/ready` asks only the cache](bugs/shut-out-service-stays-ready.md), also in 0.6.0. |
+| `saturated-core-starves-scan` | [Not traced](bugs/saturated-core-starves-scan.md). |
 
 ## Others
 
@@ -27,6 +37,9 @@ The known issues name their tests, where they have any.
 | With 1,000 partitions on each small node, a large write ends as unknown | [The hang is mended](bugs/many-partitions-fill-small-heaps.md). Messages that wait for commits are still not counted. |
 | Slower than before | [`short-hot`, a node's return at 150,000 updates a second, and perhaps single calls](figures-of-0.5.0.md). Not traced. |
 | A new merge's errors lack room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
+| Triggers at a key lose their order | Other rules pass a held task, since they may make room. [A whole fix was undone](bugs/held-task-overtaken.md), and [a narrower one](bugs/burst-reorders-a-key.md) covers some bursts. |
+| In a later tier, a timer misses another partition's write | [The run's opening lacks the time at which tier 0 began it](bugs/lagging-tier-overtakes-write.md). |
+| Some takes with an older record cannot get a tuple that was parked | [It keeps the mark of a skipped field](bugs/skipped-field-escapes-match.md). Found by reading, and not yet shown. |
 
 ## Weaker promises
 
@@ -49,8 +62,9 @@ The known issues name their tests, where they have any.
 | Other histories | Once, beside a low disk and a narrow link, a full node did not withdraw, and a write was refused. That [has not shown again](scripted-tests-on-other-seeds.md#a-low-disk-beside-a-narrow-link). |
 | Removals | Once, on an overloaded machine, `cluster remove --accept-data-loss` freed a partition, and then failed with "not a member". |
 | Releases | Nobody has tried a full space at the switch, or the old map's deletion under load. |
-| Kafka | One restart of a connector after SIGTERM stalled for 17 s. |
+| Kafka | One restart of a connector after SIGTERM stalled for 17 s. Where the leaders' epochs do not show a lost end, [the space's witness](bugs/unclean-election-skips-records.md) misses one in 65,536. |
 | Tables | Nobody has tried slow or vanishing readers of a streamed table under heavy traffic. The indexes of segments and the kept lengths are not counted in `--cache-mib`. |
+| Bursts | No test shows that [the two bounds on a pause](bugs/burst-reorders-a-key.md) are enough. Simulated pipelines of growing tuples stalled on a small heap, with or without that fix. |
 | Takes | `Sifting` ignores earmarks. |
 
 ## Tests
@@ -60,6 +74,7 @@ The known issues name their tests, where they have any.
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
 | The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. |
+| The serial replay | It [allows a watch half-done values](bugs/watch-shows-half-done-run.md) in a cluster that is finalized in mid-storm. |
 | The simulator's `Operator` | A false "name the rest" could pass when two nodes are lost. |
 | `CutsTest.newLeadersKnow…`, `ScriptedFaultsTest.aThousandPartitions…` | In runs the first kills only after the heal. In the second, a run that kills the planner's node may end after its moves. |
 | `RivalReleasesTest`, `RoomTest`, `ControlMachineTest` | No write after the fence; an `Abandon` in place of a release; no restore while jars linger. |
@@ -69,3 +84,5 @@ Not yet read by anyone else: the audit's `checks/quitters.py`, `host.Headroom`, 
 Nobody but their authors has tried these on real processes: the fixes of room for a new merge, of mirrors after a loss, and of requests behind a slow take. The same goes for the last fixes:
 records in templates, long writes across a rollback, a small space's last version, namesakes in older layouts, the refusal of a rollback from a lost jar, a restore as the fifth node leaves, a keyed take's earlier record, and the lost report.
 Nobody else has read the changes to `LostProgramsTest`.
+
+The fixes of [a burst that was called full](bugs/burst-called-full.md) and of [a departed leader](bugs/follower-keeps-departed-leader.md) have tests only in the simulator. Trials of [late merges](bugs/late-merges-end-node.md) on real nodes proved little.

@@ -22,3 +22,10 @@ A fault test may be replaced only by one as strict. Nine had been made easier, o
 - An abandoned scan's pins need only hold some memory after a restart. The old bound of 300 kB needs large rows, whose pins a restart loses.
 
 The tests that this check changed ran in 28 histories, and one case failed once: a scan of large rows outlasted the rolling restart, probably since the first node stopped before any checkpoint. Six more writes before the restart made that happen every time. The test now writes until every node has a checkpoint, and shows the fault in 16 histories of 16.
+
+## Leaders after scaling
+
+`ClusterCommandTest` demanded that each of three nodes lead two groups. But a crowded machine can starve a node, which is then called slow and rightly leads none.
+So 26b81c94 replaced the check: the leaders must add up to six, and each node that is not slow must have at least its share.
+
+A second reader, a model, found that slightly weaker. It was tightened as advised in dba464a6, and now also demands three nodes, of which at least one is not slow.

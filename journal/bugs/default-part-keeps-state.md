@@ -11,6 +11,7 @@
 **Considered.** A deep copy would let more calls through, but a later change to the part that they return would be lost.
 
 **Cost.** A task is parked if it calls `computeIfAbsent`, `putIfAbsent`, `removeIf`, `sort` or the like on a default that holds changeable parts, even if it would change nothing. A map's entries count as changeable. Each such call on a default walks its elements; not measured.
+A later check, by a model, found that a loop over a constant `EnumMap` takes about 15 times as long. Both costs are open bugs: `pruned-default-is-parked` and `constant-enum-map-slows-rule`.
 
 **Left.** A part that a task reaches through a collection of its own, such as a shallow copy, is the known issue `default-in-own-map-keeps-state`. One that it reaches through `forEach`, `Iterator.remove` or `firstEntry` is `for-each-hides-shared-state`. These leaked before the check in the running task too. Checking every change in such programs would end them, but would slow each array store; that was not tried.
 

@@ -10,7 +10,11 @@
 
 **Considered.** Filling them in when the bag loses its merge would let a retry erase the waiting value, if the merge came back first.
 
-**Left,** by reading. `hasDataAfter` counts the mark as data. An older client's take thus refuses such a tuple even if the later field that it gives is zero too. It loses nothing.
+**Left,** by reading. `hasDataAfter` counts the mark as data, so an older client's take was thought to refuse any such tuple.
 A trial on an embedded node did not show that. While the tuple was parked, no take got it, with either record. After a retry the older record took it, whether or not the bag had lost its merge by then.
+
+A second model read the code again, and found a narrower case. A retry into a merge removes the mark. But if the bag has lost its merge, `Changes.retry` frees the tuple where it lies, with the mark.
+An ordinary take still gets it, since `Search.narrowTo` accepts decoded defaults. Two checks go by the bytes alone: `Takes.tooWide`, for a take with an idempotency key, and `TupleType.wouldLoseData`, after a rollback.
+Those should keep the tuple from a record that lacks the skipped field. Nothing is lost. Neither case has been run, so the known issue has no test. `hasDataAfter` could fill the defaults in first.
 
 **Test.** `SkippedFieldsTest.aParkedArrivalMatchesTheDefaultsOfItsSkippedFields`.
