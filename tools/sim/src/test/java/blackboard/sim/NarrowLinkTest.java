@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
 import blackboard.wire.FormatLevel;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +103,37 @@ class NarrowLinkTest {
     old.runFor(5 * SECONDS);
 
     assertThat(leader.diagnosis().orElseThrow().symptoms().links()).hasSize(level == 4 ? 0 : 1);
+  }
+
+  /** Expected to fail at level 4: the run's small frames wait behind a large one of a move. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void knownIssueAtLevel4AMoveOverSuchALinkStallsAnotherSpacesRuns(int level) {
+    var old = new Script(4, 8, new TreeSum(false), new FormatLevel(level));
+    for (TreeSum.Note note : old.onePerPartition()) {
+      old.await(old.space.write(new TreeSum.Note(note.key(), old.world.dice().longs(1000).toArray())));
+    }
+    old.await(old.clients.create("small", new TreeSum(true), 4, false));
+    var small = old.await(old.clients.operator().space("small"));
+    old.rest();
+    SimNode leader = old.leader(old.partition(0));
+    List<Integer> holders = old.placement(old.partition(0)).replicas();
+    SimNode spare =
+        old.cluster.nodes().stream().filter(it -> !holders.contains(it.id())).findFirst().orElseThrow();
+    int leaving = holders.stream().filter(id -> id != leader.id()).findFirst().orElseThrow();
+    var _ = old.world.network().narrow(leader.address(), spare.address());
+    BooleanSupplier finishesARun =
+        () -> {
+          var run =
+              small.write(TreeSum.leaves(16, 8)).thenCompose(_ -> small.await(Duration.ofSeconds(50)));
+          return old.world.timeline().runUntil(run::isDone, 5 * SECONDS) && run.join().finished();
+        };
+    assertThat(finishesARun.getAsBoolean()).as("before the move").isTrue();
+
+    old.operator.drain(old.cluster.node(leaving));
+    old.runFor(SECONDS);
+
+    assertThat(finishesARun.getAsBoolean()).as("during the move").isEqualTo(level > 4);
   }
 
   private Runnable narrow(String from, String to) {
