@@ -111,7 +111,8 @@ class NarrowLinkTest {
   void knownIssueAtLevel4AMoveOverSuchALinkStallsAnotherSpacesRuns(int level) {
     var old = new Script(4, 8, new TreeSum(false), new FormatLevel(level));
     for (TreeSum.Note note : old.onePerPartition()) {
-      old.await(old.space.write(new TreeSum.Note(note.key(), old.world.dice().longs(1000).toArray())));
+      old.await(
+          old.space.write(new TreeSum.Note(note.key(), old.world.dice().longs(1000).toArray())));
     }
     old.await(old.clients.create("small", new TreeSum(true), 4, false));
     var small = old.await(old.clients.operator().space("small"));
@@ -119,13 +120,18 @@ class NarrowLinkTest {
     SimNode leader = old.leader(old.partition(0));
     List<Integer> holders = old.placement(old.partition(0)).replicas();
     SimNode spare =
-        old.cluster.nodes().stream().filter(it -> !holders.contains(it.id())).findFirst().orElseThrow();
+        old.cluster.nodes().stream()
+            .filter(it -> !holders.contains(it.id()))
+            .findFirst()
+            .orElseThrow();
     int leaving = holders.stream().filter(id -> id != leader.id()).findFirst().orElseThrow();
     var _ = old.world.network().narrow(leader.address(), spare.address());
     BooleanSupplier finishesARun =
         () -> {
           var run =
-              small.write(TreeSum.leaves(16, 8)).thenCompose(_ -> small.await(Duration.ofSeconds(50)));
+              small
+                  .write(TreeSum.leaves(16, 8))
+                  .thenCompose(_ -> small.await(Duration.ofSeconds(50)));
           return old.world.timeline().runUntil(run::isDone, 5 * SECONDS) && run.join().finished();
         };
     assertThat(finishesARun.getAsBoolean()).as("before the move").isTrue();
