@@ -21,7 +21,7 @@ EDGES=50000000 tools/compare-main-job.sh run --rate 40000 --lookups 50000 --warm
 
 No request failed, and all 24 checked answers of each run were exact. The median acknowledgement takes 0.7 ms longer. The failed run had the most waiting for the host's processors; its cause was not established.
 
-Not known: which change adds 13% more tasks, and what the fixes cost at 160,000 updates a second, under a `write` token, or for the Kafka connectors.
+Not known: which change adds 13% more tasks, and what the fixes cost under a `write` token or for the Kafka connectors.
 
 ## After the fixes to order, memory and quotas
 
@@ -60,6 +60,59 @@ Each waited longer for the host's processors than it ran, and the driver itself 
 | Fixed, 3 | 2,037 | 96 | 60,000 | 4.5 | 7.8 |
 
 Over half of the lookups failed in every run but the first. All checked answers were exact. The fixed code had the worse median in each pair, but the host hides what it costs, so this must be measured again.
+
+## At 160,000 updates a second
+
+0.5.0 and 2981cace ran in turn at 160,000 updates and 200,000 lookups a second, for 45 s after a warm-up of 40 s. No request failed, and all checked answers were exact.
+
+| Run | Verdict | Acknowledgement, median and 99%, ms | Freshness, 99%, ms | Waited for processors, s |
+|---|---|---|--:|--:|
+| 0.5.0, 1 | passed | 15.8, 69 | 885 | 12 |
+| Fixed, 1 | failed | 23.3, 295 | 1,688 | 18 |
+| 0.5.0, 2 | failed | 18.7, 98 | 1,040 | 32 |
+| Fixed, 2 | passed | 21.5, 77 | 909 | 26 |
+| 0.5.0, 3 | failed | 21.0, 113 | 1,376 | 11 |
+| Fixed, 3 | passed | 21.5, 91 | 930 | 14 |
+
+Both are close to the limits at this rate. The fixed code had the worse median in each pair, by 7.5, 2.8 and 0.5 ms.
+
+## 0.6.0
+
+0.5.0 (5fdb6f22) and 0.6.0 (38482978) ran in turn on 32 cores. Each comparison was made once, and all its runs are here. The waits for processors are summed over the cores and over the whole command.
+
+With the first section's commands, at 40,000 updates a second with a node killed:
+
+| Run | Verdict | Failed requests | Exact answers | Acknowledgement, median and 99%, ms | Freshness, 99%, ms | Origin and pair lookup, 99%, ms | Server cores | Waited for processors, s |
+|---|---|---|---|---|--:|---|--:|--:|
+| 0.5.0, 1 | passed | 0 | 24 of 24 | 11.7, 35.6 | 481 | 3.8, 3.9 | 7.4 | 27 |
+| 0.6.0, 1 | passed | 0 | 24 of 24 | 12.4, 41.7 | 467 | 3.9, 3.9 | 7.6 | 2.9 |
+| 0.5.0, 2 | passed | 0 | 24 of 24 | 11.8, 36.1 | 453 | 4.0, 4.0 | 7.4 | 3.0 |
+| 0.6.0, 2 | passed | 0 | 24 of 24 | 12.2, 39.7 | 473 | 3.9, 3.9 | 7.5 | 2.8 |
+| 0.5.0, 3 | passed | 0 | 24 of 24 | 12.3, 40.2 | 512 | 4.3, 4.4 | 7.7 | 19 |
+| 0.6.0, 3 | passed | 0 | 24 of 24 | 12.2, 38.1 | 449 | 3.7, 3.8 | 7.1 | 3.6 |
+
+The middle run's median acknowledgement is 12.2 ms against 11.8. The ranges overlap, but two runs of 0.5.0 had a busier host, which may hide some of the cost.
+
+At 160,000 updates a second, with no fault:
+
+```sh
+EDGES=50000000 tools/compare-main-job.sh run --rate 160000 --lookups 200000 --warm-up 40 --seconds 90 --checks 24
+```
+
+| Run | Verdict | Failed requests | Exact answers | Acknowledgement, median and 99%, ms | Freshness, 99%, ms | Origin and pair lookup, 99%, ms | Server cores | Waited for processors, s |
+|---|---|---|---|---|--:|---|--:|--:|
+| 0.5.0, 1 | failed | 4,996,800 updates, 5,121,285 lookups | 24 of 24 | 25,428, never | never | never | 13.7 | 1,346 |
+| 0.6.0, 1 | failed | 1,461,400 updates, 2,553,361 lookups | 24 of 24 | 28,181, never | 34,603 | never | 14.9 | 1,989 |
+| 0.5.0, 2 | failed | 0 | 24 of 24 | 14.1, 150.5 | 983 | 8.4, 8.6 | 18.3 | 1.4 |
+| 0.6.0, 2 | passed | 0 | 24 of 24 | 18.6, 85.5 | 860 | 9.2, 9.3 | 20.1 | 11 |
+| 0.5.0, 3 | passed | 0 | 24 of 24 | 14.3, 60.2 | 737 | 7.6, 7.7 | 19.5 | 5.5 |
+| 0.6.0, 3 | passed | 0 | 24 of 24 | 16.5, 66.0 | 778 | 7.4, 7.5 | 19.4 | 5.0 |
+
+A run has 14.4 million updates and 18 million lookups. "Never" means that over 1% failed.
+The first pair had a starved host, and its driver was up to 12.5 and 6.5 s late, so it compares nothing. The second run of 0.5.0 missed the limit on acknowledgements on a quiet host; the cause was not established.
+In the two quiet pairs, 0.6.0's median acknowledgement took 4.5 and 2.2 ms longer. Which fix costs that is not known.
+
+Not measured on 0.6.0: the job's full ten minutes, higher rates, many machines and small tasks. 5dfac042, which lets consumers pass a task that feeds its own key, came after these runs.
 
 ## In the tests
 
