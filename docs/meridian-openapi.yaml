@@ -616,7 +616,7 @@ components:
               run: { $ref: "#/components/schemas/Whole" }
               warnings: { type: array, items: { type: string } }
     Error:
-      description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 409 the map must be released again, 413 too large, 429 busy, 503 unavailable.
+      description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 409 the map must be released again or the idempotency key was used before a loss, 413 too large, 429 busy, 503 unavailable.
       content:
         application/json:
           schema:
