@@ -50,6 +50,7 @@ The known issues name their tests, where they have any.
 | Part | Suspicion |
 |---|---|
 | Members | A lone node that goes back twice may reuse its life's number. A repair from a dead source may overfill its target by stale sizes. |
+| Stalls | [The last check](last-check-of-0.6.md) stalled twice at its whole load on a busy machine. Nobody has run it on an idle one. |
 | Cuts | [The outside check](last-check-of-0.4.md) saw no scan of a space in runs succeed during one partial cut. |
 | Memory | Room for leaders' large answers is shared by all spaces. Very many tiny spaces. [Some long JDK calls](bugs/long-jdk-call-holds-partition.md) cannot be stopped. [The room for loans](room-for-loans.md) rests on an estimate. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
