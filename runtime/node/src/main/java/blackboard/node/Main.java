@@ -26,7 +26,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "blackboard",
     description = "A replicated tuplespace with triggered rules.",
-    version = "blackboard 0.6.0",
+    version = "blackboard 0.7.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,

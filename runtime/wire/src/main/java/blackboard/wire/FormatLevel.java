@@ -14,8 +14,16 @@ public record FormatLevel(int number) {
 
   public static final FormatLevel V6 = new FormatLevel(6);
 
+  /** The lowest that this build writes, which is that of the last release. */
+  public static final FormatLevel FLOOR = V6;
+
   /** The highest that this build reads, at which a new cluster starts. */
-  public static final FormatLevel NEWEST = V6;
+  public static final FormatLevel NEWEST = new FormatLevel(7);
+
+  /** Whether a process at this level may write or rely on what the change brings. */
+  public boolean has(FormatChange change) {
+    return number >= change.level();
+  }
 
   public boolean isAtLeast(FormatLevel other) {
     return number >= other.number;

@@ -171,8 +171,8 @@ final class Simulation {
   }
 
   private static FormatLevel drawFirstLevel(Focus focus, Dice levels) {
-    if (focus == Focus.LEVEL_4 || levels.chance(UPGRADING_SHARE)) return FormatLevel.V4;
-    return levels.chance(UPGRADING_SHARE) ? FormatLevel.V5 : FormatLevel.NEWEST;
+    if (focus == Focus.LEVEL_4 || levels.chance(UPGRADING_SHARE)) return FormatLevel.FLOOR;
+    return FormatLevel.NEWEST;
   }
 
   private static Simulation draw(World world, Focus focus, FormatLevel first) {

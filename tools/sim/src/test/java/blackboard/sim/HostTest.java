@@ -238,20 +238,6 @@ class HostTest {
     write(1);
   }
 
-  @Test
-  void processesThatAnnounceNoLevelAreShutOutEvenAtTheirOwn() {
-    byte[] write =
-        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
-    cluster.level = V4;
-    cluster.node(4).kill();
-
-    assertThat(knock(cluster.node(1), write))
-        .containsExactly(new Envelope.Redirect(1, 0, Speaks.TOO_OLD, false));
-    assertThat(knock(cluster.node(1), hello(7, 4, 1, V4, "node4:1").frame()))
-        .containsExactly(new Handshake.Refusal(Speaks.TOO_OLD));
-    assertThat(cluster.history(group)).doesNotContain(99L);
-  }
-
   private GroupStatus status(int node) {
     return cluster.node(node).status(group).orElseThrow();
   }

@@ -2,18 +2,14 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
-import blackboard.client.deploy.LevelCheck;
 import blackboard.client.streams.Appender;
 import blackboard.client.streams.Drainer;
-import blackboard.program.Schema;
-import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -125,22 +121,5 @@ class StreamsTest {
     assertThat(script.await(drainer.after(0, 1)).tuples()).isEmpty();
     assertThat(script.await(script.space.take(Match.of(Entry.class), 9, Duration.ZERO)))
         .containsExactly(new Entry(0, 4));
-  }
-
-  @Test
-  void bothWaitForTheUpgradeToBeFinalized() {
-    Script script = new Script(3, 2, new Ledger(0, false), FormatLevel.V4);
-    assertThat(Depot.failureOf(script, Appender.open(script.space, "log")))
-        .hasMessageContaining("cluster finalize");
-    assertThatThrownBy(() -> new Drainer(script.space, "Entry", "sink", 1, 1))
-        .hasMessageContaining("cluster finalize");
-    assertThatThrownBy(() ->
-            LevelCheck.require(
-                FormatLevel.V4, Schema.of(new LeasesInOrderTest.Orders(false), null)))
-        .hasMessageContaining("leasedInOrder");
-
-    script.finalizeUpgrade();
-    var _ = appendHalf(script);
-    assertThat(script.readAll(Entry.class)).hasSize(5);
   }
 }

@@ -1,0 +1,22 @@
+package blackboard.wire;
+
+/**
+ * What a cluster gains when its upgrade is finalized. Code asks {@link FormatLevel#has}, and never
+ * compares levels. Once the floor has reached a change's level, its constant and the code for the
+ * time before it are deleted.
+ */
+public enum FormatChange {
+  /** A refusal carries a code beside its text. */
+  REFUSAL_CODES(7),
+  ;
+
+  private final int level;
+
+  FormatChange(int level) {
+    this.level = level;
+  }
+
+  public int level() {
+    return level;
+  }
+}
