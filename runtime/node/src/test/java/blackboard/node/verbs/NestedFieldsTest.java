@@ -198,7 +198,7 @@ class NestedFieldsTest {
   @Test
   void jsonMayLeaveTheFieldOut() {
     Space space = deploy(new Tipping());
-    var reader = TupleJson.readerOfOne(space.async().schema(), "Van", FormatLevel.NEWEST);
+    var reader = TupleJson.readerOfOne(space.async().schema(), "Van");
     String json = "{\"id\": 1, \"order\": {%s}, \"trips\": 4}";
     space.write(TIPPED, reader.apply(json.formatted("\"id\": 10").getBytes(UTF_8)));
     assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 5), 4, "Ann"));
@@ -230,7 +230,7 @@ class NestedFieldsTest {
   }
 
   private static Record read(Space space, String type, String json) {
-    return TupleJson.readerOfOne(space.async().schema(), type, FormatLevel.NEWEST)
+    return TupleJson.readerOfOne(space.async().schema(), type)
         .apply(json.getBytes(UTF_8));
   }
 
