@@ -15,7 +15,6 @@ import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.node.data.TupleJson;
-import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -230,8 +229,7 @@ class NestedFieldsTest {
   }
 
   private static Record read(Space space, String type, String json) {
-    return TupleJson.readerOfOne(space.async().schema(), type)
-        .apply(json.getBytes(UTF_8));
+    return TupleJson.readerOfOne(space.async().schema(), type).apply(json.getBytes(UTF_8));
   }
 
   @Test
