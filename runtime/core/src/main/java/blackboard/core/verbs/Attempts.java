@@ -115,11 +115,11 @@ final class Attempts {
   private Outcome replay(Call call, Request.Change change, byte[] known, Turn turn) {
     if (change instanceof Request.Remember same
         && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(same.value())))) {
-      changes.passOn(same, turn.engine());
+      changes.remembering().passOn(same, turn.engine());
       sessions.record(same.id(), known);
     }
     if (Changes.joinsNextRun(change) || recallsSave(change, known)) {
-      changes.acknowledge(call, known, turn.engine());
+      changes.leases().acknowledge(call, known, turn.engine());
     } else {
       outgoing.answer(call.caller, known);
     }
@@ -251,7 +251,7 @@ final class Attempts {
     }
     replyBytes += bytes.length;
     if (Changes.joinsNextRun(call.request)) {
-      changes.acknowledge(call, bytes, engine);
+      changes.leases().acknowledge(call, bytes, engine);
     } else {
       answer(call, reply, bytes, engine);
     }

@@ -1,0 +1,207 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.TupleOverheads;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.verbs.Outcome.Ready;
+import blackboard.program.TupleType;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** Completes, renews and ends leases. */
+record LeaseVerbs(
+    Context context,
+    Ledger ledger,
+    Editor editor,
+    RoomCheck room,
+    Inbox inbox,
+    WriteOrder order,
+    Deliveries deliveries,
+    Leases leases) {
+  void expireLeases(Engine engine) {
+    boolean mayTakeBatches = engine.schema().inRuns();
+    leases.expire(
+        engine.schema(),
+        engine.schema().inRuns() && Inbox.filesByRun(context)
+            ? ledger.admittedMillis()
+            : Long.MAX_VALUE,
+        mayTakeBatches,
+        held -> editor.returned(engine, held.spot(), held.row()));
+  }
+
+  /** Whether a run must wait for more. In a later tier a release may look like an expiry. */
+  boolean hasLeasesToReturn() {
+    return Inbox.filesByRun(context)
+        ? leases.anyEndedBy(ledger.admittedMillis())
+        : leases.anyReleased();
+  }
+
+  /** In runs it is saved at once, like a write, so that the run cannot outlast the lease. */
+  Outcome complete(Request.Complete complete, Turn turn) {
+    Engine engine = turn.engine();
+    List<Lease> named = complete.completions().stream().map(Request.Completion::lease).toList();
+    var lapsed = new ArrayList<Integer>();
+    Map<Leases.Held, Integer> standing = standing(engine, named, lapsed);
+    var outputs = new ArrayList<Edit.Output>();
+    List<Leases.Held> overtaking;
+    try {
+      editor.admitOutputs();
+      overtaking =
+          new CompletionOrder(context, leases).overtaking(standing.keySet(), engine.schema());
+      overtaking.forEach(held -> lapsed.add(standing.remove(held)));
+      for (Request.Completion each : complete.completions()) {
+        editor.newerClients().checkTuples(complete.id(), each.outputs(), engine);
+      }
+      admitGrowth(complete, standing, engine);
+    } catch (Refusal refusal) {
+      standing.keySet().forEach(leases::keepForNow);
+      throw refusal;
+    }
+    Optional<Outcome> wait = turn.needKeysOf(standing.keySet());
+    if (wait.isPresent()) {
+      standing.keySet().forEach(leases::keepForNow);
+      return wait.get();
+    }
+    for (int index : standing.values()) {
+      complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
+    }
+    try {
+      requireWayFor(outputs, engine);
+    } catch (Refusal refusal) {
+      standing.keySet().forEach(leases::keepForNow);
+      throw refusal;
+    }
+    overtaking.forEach(held -> leases.renew(held, 0));
+    lapsed.sort(null);
+    var consumed = new ArrayList<Edit.Remove>();
+    for (Leases.Held held : standing.keySet()) {
+      consumed.add(new Edit.Remove(held.spot(), held.row()));
+      if (engine.schema().inRuns()) {
+        leases.complete(held);
+      } else {
+        leases.forget(held);
+      }
+    }
+    Reply saved = consumed.isEmpty() ? editor.saved() : exchange(consumed, outputs, engine);
+    return new Ready(lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed));
+  }
+
+  private void requireWayFor(List<Edit.Output> outputs, Engine engine) {
+    if (!context.staysJoint
+        && outputs.stream().anyMatch(it -> context.isInEarlierTier(it.partition()))) {
+      throw new Refusal(
+          Reply.Why.BUSY,
+          "an output lies in an earlier tier, and must wait for the first joint run; try again");
+    }
+    deliveries.refuseIfSilent(outputs);
+    deliveries.refuseIfOutOfRoom(outputs, engine);
+  }
+
+  private Reply exchange(List<Edit.Remove> consumed, List<Edit.Output> outputs, Engine engine) {
+    boolean inRuns = engine.schema().inRuns();
+    if (inRuns) {
+      return editor.edit(
+          new Edit.Complete(consumed, deliveries.sendAhead(outputs, order.run())), engine);
+    }
+    Reply saved = editor.edit(new Edit.Complete(consumed, outputs), engine);
+    deliveries.await(outputs);
+    return saved;
+  }
+
+  /** Acknowledges a change, or a repeat of it, once all that it has written is in its place. */
+  void acknowledge(Call call, byte[] reply, Engine engine) {
+    deliveries.acknowledge(call.caller, reply, destinations(call.request, engine));
+  }
+
+  private List<Integer> destinations(Request request, Engine engine) {
+    if (!(request instanceof Request.Complete complete)) {
+      return List.of();
+    }
+    var partitions = new TreeSet<Integer>();
+    for (Request.Completion completion : complete.completions()) {
+      for (Tuple output : completion.outputs()) {
+        try {
+          partitions.add(editor.partitionOf(engine, Editor.parcel(engine, output)));
+        } catch (Refusal _) {
+          // Its lease had lapsed, or an earlier program took it, and a deploy has waited for it.
+        }
+      }
+    }
+    return List.copyOf(partitions);
+  }
+
+  private Edit.Output output(Engine engine, Tuple tuple) {
+    TupleType type = Search.type(engine.schema(), tuple.type());
+    Parcel parcel = Editor.parcel(engine, tuple);
+    int partition = editor.partitionOf(engine, parcel);
+    type.whyNoOutput(context.isInEarlierTier(partition) && !engine.schema().leavesTiersOut())
+        .ifPresent(why -> {
+          throw Refusal.invalid(why);
+        });
+    return new Edit.Output(parcel, partition);
+  }
+
+  Reply renew(Request.Renew renew, Engine engine) {
+    var lapsed = new ArrayList<Integer>();
+    for (Leases.Held held : standing(engine, renew.leases(), lapsed).keySet()) {
+      if (Changes.isRelease(renew) && order.run() > ledger.phase().nextRun()) {
+        inbox.reserve(order.run());
+        leases.endNow(held, renew.leaseMillis() != Request.Renew.UNDELIVERED);
+      } else {
+        leases.renew(held, renew.leaseMillis());
+      }
+    }
+    return lapsed.isEmpty() ? editor.saved() : new Reply.Lapsed(lapsed);
+  }
+
+  /** The leases that stand, each with its index. The indexes of the others are added to a list. */
+  private Map<Leases.Held, Integer> standing(
+      Engine engine, List<Lease> named, List<Integer> lapsed) {
+    var standing = new LinkedHashMap<Leases.Held, Integer>();
+    for (int i = 0; i < named.size(); i++) {
+      var _ = Search.type(engine.schema(), named.get(i).type());
+      Leases.Held held = leases.find(named.get(i));
+      if (held == null) {
+        lapsed.add(i);
+      } else if (standing.put(held, i) != null) {
+        throw Refusal.invalid("the same lease is named twice");
+      }
+    }
+    return standing;
+  }
+
+  /** On a full node a worker may still complete leases, if that leaves no more than it takes. */
+  private void admitGrowth(
+      Request.Complete complete, Map<Leases.Held, Integer> standing, Engine engine) {
+    long bytes = 0;
+    for (var lease : standing.entrySet()) {
+      Spot spot = lease.getKey().spot();
+      byte[] leased =
+          context.store.get(
+              Trees.tuples(spot.type()), spot.high(), spot.low(), lease.getKey().row());
+      bytes += RoomCheck.weight(complete.completions().get(lease.getValue()).outputs(), engine);
+      if (leased != null) {
+        // Its lease goes too, which pays for an output's task.
+        bytes -=
+            Math.max(
+                TupleOverheads.usual(leased.length),
+                engine.weights().of(spot.type(), leased.length));
+      }
+    }
+    if (bytes > 0) {
+      room.admitTuples(bytes);
+    }
+  }
+}

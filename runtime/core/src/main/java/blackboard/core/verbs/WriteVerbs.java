@@ -1,0 +1,72 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.verbs.Outcome.Ready;
+import blackboard.program.TupleType;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Writes tuples, and removes the rows of tables. */
+record WriteVerbs(Context context, Editor editor, Inbox inbox, BooleanSupplier isBacklogged) {
+  Outcome write(Request.Write write, Turn turn) {
+    editor.refuseIfHeld();
+    Engine engine = turn.engine();
+    editor.newerClients().checkTuples(write.id(), write.tuples(), engine);
+    if (engine.schema().inRuns()
+        ? !inbox.hasRoomForWrites(engine)
+        : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples())) {
+      throw editor.busy();
+    }
+    List<Parcel> parcels = ownParcels(engine, write.tuples());
+    return turn.follow(parcels.stream().map(Parcel::spot))
+        .or(() -> editor.needKeys(parcels, turn))
+        .orElseGet(() -> {
+          OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
+          return new Ready(editor.edit(new Edit.Add(parcels), engine));
+        });
+  }
+
+  private List<Parcel> ownParcels(Engine engine, List<Tuple> tuples) {
+    List<Parcel> parcels = tuples.stream().map(tuple -> Editor.parcel(engine, tuple)).toList();
+    for (Parcel parcel : parcels) {
+      if (editor.partitionOf(engine, parcel) != context.partition) {
+        throw editor.notOwn();
+      }
+    }
+    return parcels;
+  }
+
+  Outcome remove(Request.Remove remove, Turn turn) {
+    editor.newerClients().checkType(remove.id(), remove.type(), turn.engine());
+    TupleType type = Search.type(turn.engine().schema(), remove.type());
+    if (type.isBag()) {
+      throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
+    }
+    editor.newerClients().checkKeyField(remove, type);
+    if (turn.engine().schema().inRuns() && inbox.isFull()) {
+      throw editor.busy();
+    }
+    Spot spot = spot(type, remove.position());
+    return turn.follow(Stream.of(spot))
+        .or(() -> turn.need(Set.of(spot)))
+        .orElseGet(() ->
+            new Ready(editor.edit(new Edit.Remove(spot, remove.position().row()), turn.engine())));
+  }
+
+  private static boolean triggersRule(Engine engine, List<Tuple> tuples) {
+    return engine.schema().rules().stream()
+        .anyMatch(rule -> tuples.stream().anyMatch(tuple -> tuple.type() == rule.trigger().id()));
+  }
+
+  private static Spot spot(TupleType type, Position position) {
+    return new Spot(type.id(), position.key().high(), position.key().low());
+  }
+}
