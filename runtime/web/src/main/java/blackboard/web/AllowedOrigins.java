@@ -78,7 +78,7 @@ public final class AllowedOrigins {
   }
 
   /** Refuses a call from another site, unless its route only reads. */
-  static void requireOwnPageToChange(Call call, Need need) {
+  static void requireOwnPageToChange(HttpCall call, Need need) {
     if (need != Need.READ
         && need != Need.MONITOR
         && need != Need.NO_TOKEN

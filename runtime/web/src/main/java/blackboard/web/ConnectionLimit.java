@@ -72,7 +72,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private final Function<EventLoop, Rounds> roundsOf;
   private final LongSupplier clock;
-  private final Pauses pauses;
+  private final ProcessFreezes pauses;
   private final Inbox queue;
 
   ConnectionLimit(
@@ -83,7 +83,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     this.capacity = capacity;
     this.roundsOf = roundsOf;
     this.clock = clock;
-    pauses = new Pauses(clock);
+    pauses = new ProcessFreezes(clock);
     queue = new Inbox(listener, roundsOf, clock, clock.getAsLong());
   }
 
@@ -103,7 +103,10 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private void beat(Channel listener) {
     pauses.beat();
     if (listener.isOpen() || !open.isEmpty()) {
-      var _ = listener.eventLoop().schedule(() -> beat(listener), Pauses.BEAT_MILLIS, MILLISECONDS);
+      var _ =
+          listener
+              .eventLoop()
+              .schedule(() -> beat(listener), ProcessFreezes.BEAT_MILLIS, MILLISECONDS);
     }
   }
 

@@ -206,7 +206,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
     if (!(content instanceof LastHttpContent)) return;
     byte[] whole = takeBody();
-    Call.Caller caller = caller(context);
+    HttpCall.Caller caller = caller(context);
     enqueue(
         context,
         new Exchange(
@@ -217,7 +217,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
             () -> answer(head, whole, caller)));
   }
 
-  private CompletableFuture<Response> answer(HttpRequest head, byte[] whole, Call.Caller caller) {
+  private CompletableFuture<Response> answer(
+      HttpRequest head, byte[] whole, HttpCall.Caller caller) {
     // Some clients put the header on every request, even one that can have no body.
     boolean hasBody = whole.length > 0 || head.method().equals(HttpMethod.POST);
     return hasBody && GzipBody.isAnnouncedBy(head)
@@ -227,8 +228,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         : routes.answer(head, whole, caller);
   }
 
-  private Call.Caller caller(ChannelHandlerContext context) {
-    return new Call.Caller(
+  private HttpCall.Caller caller(ChannelHandlerContext context) {
+    return new HttpCall.Caller(
         secure,
         guard.grant(),
         context.channel(),

@@ -18,7 +18,7 @@ final class Exchange {
 
   final HttpRequest request;
   final int bodyBytes;
-  final Call.Caller caller;
+  final HttpCall.Caller caller;
   final boolean keepAlive;
 
   /** What it counts among the requests that wait behind others. */
@@ -31,7 +31,7 @@ final class Exchange {
   Exchange(
       HttpRequest request,
       int bodyBytes,
-      Call.Caller caller,
+      HttpCall.Caller caller,
       boolean keepAlive,
       Supplier<CompletableFuture<Response>> answer) {
     this.request = request;

@@ -13,7 +13,7 @@ import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Writes a reply whose end must be allowed first. See {@link Call#askBeforeEnd}. */
+/** Writes a reply whose end must be allowed first. See {@link HttpCall#askBeforeEnd}. */
 final class HeldReplyEnd {
   /** Enough that what comes before is no whole document. */
   private static final int END_BYTES = 4;

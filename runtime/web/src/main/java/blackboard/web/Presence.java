@@ -39,7 +39,7 @@ final class Presence extends ChannelInboundHandlerAdapter {
   record Arrival(long earliestNanos, long readNanos) {}
 
   private final Inbox inbox;
-  private final Pauses pauses;
+  private final ProcessFreezes pauses;
   private final LongSupplier clock;
 
   /** No hang-up had come by this time. */
@@ -60,7 +60,7 @@ final class Presence extends ChannelInboundHandlerAdapter {
   private long backlogFoundNanos;
   private long backlogAnsweredNanos = NEVER;
 
-  Presence(Inbox inbox, Pauses pauses, LongSupplier clock) {
+  Presence(Inbox inbox, ProcessFreezes pauses, LongSupplier clock) {
     this.inbox = inbox;
     this.pauses = pauses;
     this.clock = clock;

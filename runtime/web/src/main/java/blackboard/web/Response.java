@@ -55,7 +55,7 @@ public record Response(
     return new Response(status, contentType, body, more, rest);
   }
 
-  /** Its call's {@link Call#charge} stays as it is until the last piece has been sent. */
+  /** Its call's {@link HttpCall#charge} stays as it is until the last piece has been sent. */
   public Response followedBy(Rest pieces) {
     return new Response(status, contentType, body, headers, pieces);
   }

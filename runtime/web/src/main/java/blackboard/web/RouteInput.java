@@ -53,7 +53,7 @@ public final class RouteInput {
     return new RouteInput(names, query, true);
   }
 
-  void check(Call call) {
+  void check(HttpCall call) {
     if (!body && !isEmpty(call.body())) {
       throw HttpError.badRequest(
           call.rawPath() + " takes no body; parameters belong in the URL, as in ?name=value");

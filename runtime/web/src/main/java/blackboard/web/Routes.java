@@ -34,7 +34,7 @@ public final class Routes {
   /** Answers a call. It runs on a thread that serves many connections, so it must not block. */
   @FunctionalInterface
   public interface Handler {
-    CompletableFuture<Response> handle(Call call);
+    CompletableFuture<Response> handle(HttpCall call);
   }
 
   private record Route(HttpMethod method, List<String> segments, Handler handler) {}
@@ -161,7 +161,7 @@ public final class Routes {
     return this;
   }
 
-  CompletableFuture<Response> answer(HttpRequest request, byte[] body, Call.Caller caller) {
+  CompletableFuture<Response> answer(HttpRequest request, byte[] body, HttpCall.Caller caller) {
     try {
       return dispatch(request, body, caller).exceptionally(e -> failure(e, caller));
     } catch (RuntimeException e) {
@@ -170,13 +170,13 @@ public final class Routes {
   }
 
   private CompletableFuture<Response> dispatch(
-      HttpRequest request, byte[] body, Call.Caller caller) {
+      HttpRequest request, byte[] body, HttpCall.Caller caller) {
     QueryStringDecoder target = TARGETS.build(checkedText(escapeBytes(request.uri())));
     String path = target.rawPath();
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     Handler plain = method.equals(HttpMethod.GET) ? plainGets.get(path) : null;
-    if (plain != null) return plain.handle(new Call(request, target, Map.of(), body, caller));
+    if (plain != null) return plain.handle(new HttpCall(request, target, Map.of(), body, caller));
     if (origins.isPreflight(request)) return AllowedOrigins.PERMISSION.now();
 
     String[] segments = path.split("/", -1);
@@ -185,7 +185,7 @@ public final class Routes {
       Map<String, String> values = match(route.segments(), segments);
       if (values == null) continue;
       if (route.method().equals(method)) {
-        return route.handler().handle(new Call(request, target, values, body, caller));
+        return route.handler().handle(new HttpCall(request, target, values, body, caller));
       }
       allowed.add(route.method().equals(HttpMethod.GET) ? "GET, HEAD" : route.method().name());
     }
@@ -245,7 +245,7 @@ public final class Routes {
     }
   }
 
-  Response failure(Throwable thrown, Call.Caller caller) {
+  Response failure(Throwable thrown, HttpCall.Caller caller) {
     Throwable cause =
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()

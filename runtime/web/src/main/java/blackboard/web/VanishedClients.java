@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 final class VanishedClients {
   private static final long LOOK_MILLIS = 500;
 
-  /** Marks a connection for which {@link Call#probeClient} was called. */
+  /** Marks a connection for which {@link HttpCall#probeClient} was called. */
   static final AttributeKey<Boolean> PROBED = AttributeKey.valueOf("probed");
 
   static final VanishedClients OF_PROCESS = new VanishedClients(TcpTable::unanswered).started();

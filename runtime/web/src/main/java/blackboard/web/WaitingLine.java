@@ -14,7 +14,7 @@ final class WaitingLine {
   private static final long LOOK_MILLIS = 5;
 
   private record Waiter(
-      Charge charge, long bytes, Call.Caller caller, CompletableFuture<Void> turn) {}
+      Charge charge, long bytes, HttpCall.Caller caller, CompletableFuture<Void> turn) {}
 
   private final Account memory;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -25,7 +25,7 @@ final class WaitingLine {
 
   /** Completes, on the caller's thread, once the bytes are charged. */
   synchronized CompletableFuture<Void> enter(
-      Charge charge, long bytes, Call.Caller caller, Duration patience) {
+      Charge charge, long bytes, HttpCall.Caller caller, Duration patience) {
     var waiter = new Waiter(charge, bytes, caller, new CompletableFuture<>());
     if (waiters.isEmpty()) {
       if (tryCharge(waiter)) return CompletableFuture.completedFuture(null);

@@ -30,7 +30,7 @@ class PresenceTest {
   private static final int DEEP = 20_000;
 
   private final AtomicInteger writes = new AtomicInteger();
-  private final LinkedBlockingQueue<Call> waiting = new LinkedBlockingQueue<>();
+  private final LinkedBlockingQueue<HttpCall> waiting = new LinkedBlockingQueue<>();
   private final CompletableFuture<Response> awaited = new CompletableFuture<>();
   private WebServer server;
 
@@ -68,7 +68,7 @@ class PresenceTest {
     return socket;
   }
 
-  private static void awaitHangUp(Call call) {
+  private static void awaitHangUp(HttpCall call) {
     var hungUp = new CompletableFuture<Boolean>();
     call.onAbandoned(() -> hungUp.complete(true));
     hungUp.join();
@@ -78,7 +78,7 @@ class PresenceTest {
   @Test
   void aClientThatSendsAndClosesAfterALongSilenceHasNotGivenUp() throws Exception {
     start(ROOMY);
-    Call call = null;
+    HttpCall call = null;
     while (call == null || call.isGivenUp()) {
       try (Socket socket = connect()) {
         Thread.sleep(500);
@@ -94,7 +94,7 @@ class PresenceTest {
   @Test
   void aHangUpIsFoundBehindMoreRequestsThanFitInMemory() throws Exception {
     start(CRAMPED);
-    Call first;
+    HttpCall first;
     try (var _ = send(connect(), WAIT + WRITE.repeat(DEEP))) {
       first = waiting.take();
       Thread.sleep(150);
@@ -109,7 +109,7 @@ class PresenceTest {
     try (Socket socket = connect();
         var sender = Executors.newVirtualThreadPerTaskExecutor()) {
       var _ = sender.submit(() -> send(socket, WAIT + WRITE.repeat(DEEP) + LAST));
-      Call first = waiting.take();
+      HttpCall first = waiting.take();
       Thread.sleep(600);
       while (first.isInDoubt()) Thread.sleep(1);
       awaited.complete(Response.json("at last"));

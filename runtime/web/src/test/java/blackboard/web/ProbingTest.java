@@ -53,7 +53,7 @@ class ProbingTest {
 
   @Test
   void aClientThatHasHungUpNeedsNoProbe() throws Exception {
-    var abandoned = new CompletableFuture<Call>();
+    var abandoned = new CompletableFuture<HttpCall>();
     var arrived = new CompletableFuture<Void>();
     Routes routes =
         new Routes()

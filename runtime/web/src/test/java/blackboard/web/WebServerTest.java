@@ -305,7 +305,8 @@ class WebServerTest {
                 options,
                 room,
                 Capacity.alone(),
-                new ConnectionLimit.Guest(new Presence(inbox, new Pauses(() -> 0), () -> 0)),
+                new ConnectionLimit.Guest(
+                    new Presence(inbox, new ProcessFreezes(() -> 0), () -> 0)),
                 new EmbeddedChannel()::eventLoop));
     String cut = request("POST /write", part + "?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));

@@ -2,7 +2,7 @@ package meridian.bench;
 
 import blackboard.net.Address;
 import blackboard.net.Credentials;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
@@ -90,7 +90,7 @@ public final class Fleet implements AutoCloseable {
     return server.url();
   }
 
-  private Response order(Call call) {
+  private Response order(HttpCall call) {
     String driver = call.query("driver").orElse("");
     if (joined.size() < count - 1 && !joined.contains(driver)) {
       joined.add(driver);
@@ -106,7 +106,7 @@ public final class Fleet implements AutoCloseable {
             : new Order(now.plan, share, now.byRegion, now.nanos - System.nanoTime()));
   }
 
-  private Response takeRows(Call call) {
+  private Response takeRows(HttpCall call) {
     Start now = start;
     if (now == null) {
       throw HttpError.badRequest("the load has not begun");
@@ -118,7 +118,7 @@ public final class Fleet implements AutoCloseable {
     return Response.json(Map.of());
   }
 
-  private Response take(Call call) {
+  private Response take(HttpCall call) {
     results.put(
         call.query("driver").orElse(""), JsonMapper.shared().readValue(call.body(), Result.class));
     return Response.json(Map.of());

@@ -2,7 +2,7 @@ package meridian.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
@@ -40,7 +40,7 @@ final class StandIn {
             .post("/v1/traffic", Need.ANY_TOKEN, RouteInput.BODY, call -> receipt(call).now()));
   }
 
-  private static Response receipt(Call call) {
+  private static Response receipt(HttpCall call) {
     int rows = (int) new String(call.body(), UTF_8).lines().count();
     return Response.json(Map.of("runs", new long[rows], "rejected", List.of()));
   }

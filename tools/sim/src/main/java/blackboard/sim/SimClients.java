@@ -7,7 +7,7 @@ import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.control.ControlReply;
@@ -116,7 +116,7 @@ final class SimClients {
                 .thenCompose(map -> {
                   SpaceSpec now = map.space(space).orElseThrow().spec();
                   Schema next = Schema.of(program, Layout.decode(now.layout()));
-                  return Upgrade.to(operator(), now, cluster.jarOf(program), next);
+                  return Deployer.to(operator(), now, cluster.jarOf(program), next);
                 }))
         .exceptionallyCompose(failure ->
             contested.contains(space)

@@ -10,7 +10,7 @@ import blackboard.api.Rules;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.core.room.Quota;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -368,7 +368,7 @@ class FullSpaceTest {
   private static CompletableFuture<SpaceSpec> startDeploy(
       Script script, SpaceSpec from, Program program) {
     Schema next = Schema.of(program, Layout.decode(from.layout()));
-    return Upgrade.to(script.clients.operator(), from, script.cluster.jarOf(program), next);
+    return Deployer.to(script.clients.operator(), from, script.cluster.jarOf(program), next);
   }
 
   private static void drop(Script script) {

@@ -6,7 +6,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.core.limits.Limits;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -81,7 +81,7 @@ class GrowingProgramsTest {
     SpaceSpec spec = script.await(client.currentMap()).space("test").orElseThrow().spec();
     Schema next = Schema.of(program, Layout.decode(spec.layout()));
     return script.await(
-        Upgrade.to(client, spec, script.cluster.jarOf(program), next)
+        Deployer.to(client, spec, script.cluster.jarOf(program), next)
             .thenCompose(client::awaitRevision)
             .thenCompose(_ -> client.space("test"))
             .handle((_, failure) -> failure == null ? "" : failure.getMessage()));
@@ -159,7 +159,8 @@ class GrowingProgramsTest {
       SpaceSpec spec = script.await(client.currentMap()).space("test").orElseThrow().spec();
       var program = new Hits(inRuns, merged);
       Schema next = Schema.of(program, Layout.decode(spec.layout()));
-      SpaceSpec saved = script.await(Upgrade.to(client, spec, script.cluster.jarOf(program), next));
+      SpaceSpec saved =
+          script.await(Deployer.to(client, spec, script.cluster.jarOf(program), next));
       var switched = client.awaitRevision(saved);
       for (int partition = 0; partition < 3; partition++) {
         script.runFor(Timeline.SECONDS / 20);

@@ -12,7 +12,7 @@ import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.client.Stats;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.core.limits.Limits;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -278,7 +278,7 @@ class IndexesTest {
     Schema next = Schema.of(indexed, Layout.decode(plain.layout()));
     assertThatThrownBy(() ->
             script.await(
-                Upgrade.to(script.clients.operator(), plain, script.cluster.jarOf(indexed), next)))
+                Deployer.to(script.clients.operator(), plain, script.cluster.jarOf(indexed), next)))
         .hasMessageContaining("declare fewer indexes");
   }
 }

@@ -10,7 +10,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.Parked;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.client.takes.Handover;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -226,7 +226,7 @@ class LateReturnsAcrossDeploysTest {
     Client client = script.clients.operator();
     SpaceSpec now = script.await(client.currentMap()).space(script.spec.id()).orElseThrow().spec();
     Schema next = Schema.of(program, Layout.decode(now.layout()));
-    return Upgrade.to(client, now, script.cluster.jarOf(program), next)
+    return Deployer.to(client, now, script.cluster.jarOf(program), next)
         .thenCompose(client::awaitRevision);
   }
 

@@ -12,7 +12,7 @@ import blackboard.client.Client;
 import blackboard.client.Completion;
 import blackboard.client.Leased;
 import blackboard.client.Match;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
@@ -244,7 +244,7 @@ class LeasesTest {
     Client client = script.clients.operator();
     SpaceSpec old = script.await(client.currentMap()).space(script.spec.id()).orElseThrow().spec();
     Schema next = Schema.of(program, Layout.decode(old.layout()));
-    return Upgrade.to(client, old, script.cluster.jarOf(program), next);
+    return Deployer.to(client, old, script.cluster.jarOf(program), next);
   }
 
   @Test

@@ -10,8 +10,8 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.backup.BackupFile;
+import blackboard.client.deploy.Deployer;
 import blackboard.client.deploy.Dropping;
-import blackboard.client.deploy.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -384,6 +384,6 @@ class LostLayoutsTest {
     SpaceSpec old = spec();
     Schema next = Schema.of(program, Layout.decode(old.layout()));
     byte[] jar = script.cluster.jarOf(program);
-    script.await(Upgrade.to(operator, old, jar, next).thenCompose(operator::awaitRevision));
+    script.await(Deployer.to(operator, old, jar, next).thenCompose(operator::awaitRevision));
   }
 }

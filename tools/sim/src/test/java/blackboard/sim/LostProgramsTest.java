@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.core.control.OperatorChanges;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -114,7 +114,7 @@ class LostProgramsTest {
     var operator = script.clients.operator();
     SpaceSpec old = script.await(operator.currentMap()).specs().getFirst();
     Schema next = Schema.of(new Edition(letter), Layout.decode(old.layout()));
-    return script.await(Upgrade.to(operator, old, jarOf(letter), next));
+    return script.await(Deployer.to(operator, old, jarOf(letter), next));
   }
 
   private byte[] jarOf(int letter) {

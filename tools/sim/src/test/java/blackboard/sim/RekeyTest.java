@@ -11,7 +11,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.SpaceInfo;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
 import blackboard.program.ProgramException;
 import blackboard.program.Schema;
@@ -74,7 +74,7 @@ class RekeyTest {
   private CompletableFuture<SpaceSpec> deploying(Client by, Edit edit) {
     var program = new Users(inRuns, edit);
     Schema next = Schema.of(program, Layout.decode(spec().layout()));
-    return Upgrade.to(by, spec(), script.cluster.jarOf(program), next);
+    return Deployer.to(by, spec(), script.cluster.jarOf(program), next);
   }
 
   private String refusalOf(CompletableFuture<SpaceSpec> deploying) {
@@ -167,7 +167,7 @@ class RekeyTest {
     Schema next = Schema.of(late, Layout.decode(before.layout()));
     Throwable failure =
         script.await(
-            Upgrade.to(script.clients.operator(), before, script.cluster.jarOf(late), next)
+            Deployer.to(script.clients.operator(), before, script.cluster.jarOf(late), next)
                 .handle((_, thrown) -> thrown));
     assertThat(failure.getCause())
         .isInstanceOfSatisfying(

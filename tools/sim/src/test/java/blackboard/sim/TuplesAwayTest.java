@@ -9,7 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.client.takes.Handover;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
@@ -311,7 +311,7 @@ class TuplesAwayTest {
 
   private CompletableFuture<SpaceSpec> deploying(Client by, Program program) {
     Schema next = Schema.of(program, Layout.decode(spec().layout()));
-    return Upgrade.to(by, spec(), script.cluster.jarOf(program), next);
+    return Deployer.to(by, spec(), script.cluster.jarOf(program), next);
   }
 
   private Runnable takeUnheardAndCancel(Match<? extends Record> match) {

@@ -10,7 +10,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.deploy.Upgrade;
+import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
 import blackboard.program.ProgramException;
 import blackboard.program.Schema;
@@ -413,7 +413,7 @@ class UnfinishedUpgradesTest {
 
   private CompletableFuture<SpaceSpec> deploying(Client by, Program program) {
     Schema next = Schema.of(program, Layout.decode(spec().layout()));
-    return Upgrade.to(by, spec(), script.cluster.jarOf(program), next);
+    return Deployer.to(by, spec(), script.cluster.jarOf(program), next);
   }
 
   private String refusalOf(int edition) {

@@ -1,6 +1,6 @@
 package meridian.osrm;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import java.util.List;
 import meridian.index.RoadIndex;
@@ -14,7 +14,7 @@ public final class NearestQuery implements Query {
   private final Request request;
   private final int number;
 
-  public NearestQuery(Call call) {
+  public NearestQuery(HttpCall call) {
     request = new Request(call, List.of("number"), Refusal.INVALID_OPTIONS);
     number = Options.whole(request.options.text("number").orElse("1"), "number");
     if (request.stops.size() != 1 || number == 0) {

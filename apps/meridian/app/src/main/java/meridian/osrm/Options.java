@@ -1,6 +1,6 @@
 package meridian.osrm;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import meridian.graph.Numbers;
 
 /** A request's options. One that is empty counts as left out, as clients mean it. */
-record Options(Call call) {
+record Options(HttpCall call) {
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
   private static final Pattern WHOLE = Pattern.compile("\\d{1,9}");

@@ -2,7 +2,7 @@ package meridian.osrm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.List;
@@ -54,7 +54,7 @@ public final class Request {
    * @param ownOptions those that the service takes besides
    * @param offEarth how the service refuses a coordinate that is out of range
    */
-  Request(Call sent, List<String> ownOptions, Refusal offEarth) {
+  Request(HttpCall sent, List<String> ownOptions, Refusal offEarth) {
     String path = pathOf(sent);
     String rest = sent.rawTarget().substring(path.length());
     options = new Options(withoutRepeats(sent.withQuery(rest.isEmpty() ? "" : rest.substring(1))));
@@ -65,7 +65,7 @@ public final class Request {
   }
 
   /** The call, with its query told apart from its coordinates. */
-  public Call call() {
+  public HttpCall call() {
     return options.call();
   }
 
@@ -92,7 +92,7 @@ public final class Request {
   }
 
   /** A polyline may have question marks, which some clients do not escape. */
-  private static String pathOf(Call call) {
+  private static String pathOf(HttpCall call) {
     String target = call.rawTarget();
     if (!call.path("coordinates").startsWith("polyline")
         || call.path("coordinates").contains(")")) {
@@ -103,7 +103,7 @@ public final class Request {
   }
 
   /** Clients add their user's options after their own, so the last value counts, as in OSRM. */
-  private static Call withoutRepeats(Call call) {
+  private static HttpCall withoutRepeats(HttpCall call) {
     if (call.parameters().values().stream().allMatch(values -> values.size() == 1)) {
       return call;
     }

@@ -1,6 +1,6 @@
 package meridian.osrm;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,7 +47,7 @@ public final class RouteQuery implements Query {
   /** The stops at which legs begin or end. */
   private final int[] waypoints;
 
-  public RouteQuery(Call call) {
+  public RouteQuery(HttpCall call) {
     request = new Request(call, OPTIONS, Refusal.INVALID_VALUE);
     Options options = request.options;
     withSteps = options.flag("steps", false);

@@ -1,6 +1,6 @@
 package meridian.osrm;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -47,7 +47,7 @@ public final class TableQuery {
 
   private final boolean fallsBackOnSnapped;
 
-  public TableQuery(Call call, int longestSide) {
+  public TableQuery(HttpCall call, int longestSide) {
     request = new Request(call, OPTIONS, Refusal.INVALID_OPTIONS);
     sources = side("sources", longestSide);
     destinations = side("destinations", longestSide);

@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
@@ -69,7 +69,8 @@ final class Admission {
    * Runs a write that says what its rows take once it has read them. Short rows, and rows that name
    * ways, take far more than their body was charged.
    */
-  <T> CompletableFuture<T> weighing(Call call, Function<LongConsumer, CompletableFuture<T>> write) {
+  <T> CompletableFuture<T> weighing(
+      HttpCall call, Function<LongConsumer, CompletableFuture<T>> write) {
     var charged = new AtomicLong();
     LongConsumer weigh =
         bytes -> {
@@ -91,7 +92,7 @@ final class Admission {
    * What a request's text is charged while it waits. A long job may need half of all the room, so
    * large requests that took as much would keep their own turns from coming.
    */
-  private long inputBytes(Call call) {
+  private long inputBytes(HttpCall call) {
     long bytes = (long) INPUT_COPIES * (call.body().length + call.rawTarget().length());
     if (bytes <= SMALL_INPUT_BYTES) return bytes;
     long room = memory.readersRoomBytes();
@@ -102,7 +103,7 @@ final class Admission {
     return charged;
   }
 
-  <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
+  <T> CompletableFuture<T> admit(HttpCall call, Supplier<CompletableFuture<T>> request) {
     boolean atOnce = call.query("stale").isPresent() && call.query("min_run").isEmpty();
     Crowding thread = crowding.get();
     boolean writes = call.body().length > 0;

@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.memory.Charge;
@@ -65,7 +65,7 @@ final class Batches {
     this.count = count;
   }
 
-  CompletableFuture<Response> routes(Call call) {
+  CompletableFuture<Response> routes(HttpCall call) {
     List<Lookups.Trip> trips = trips(call.body(), Place.radius(call));
     count.add(trips.size());
     return link.lookUpAside(call, (index, run) -> answer(trips, index, run, call.charge()));

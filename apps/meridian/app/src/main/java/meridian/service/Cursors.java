@@ -3,7 +3,7 @@ package meridian.service;
 import blackboard.client.Client;
 import blackboard.client.MirrorView;
 import blackboard.client.SpaceInfo;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.wire.FormatLevel;
 import java.util.Optional;
@@ -59,7 +59,7 @@ final class Cursors {
    *
    * @param madeAt the run of the page before, by which a cursor is judged that names no map
    */
-  void requireSameMap(Call call, OptionalLong madeAt, MirrorView view) {
+  void requireSameMap(HttpCall call, OptionalLong madeAt, MirrorView view) {
     long map = note(view);
     boolean same =
         call.query(MAP)

@@ -2,7 +2,7 @@ package meridian.service;
 
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
@@ -29,7 +29,7 @@ public final class FeedEnds {
         .post(PATH, Need.WRITE, input, call -> raise(place(call, link), link.space()));
   }
 
-  private static FeedEnd place(Call call, SpaceLink link) {
+  private static FeedEnd place(HttpCall call, SpaceLink link) {
     return FeedPlace.of(call, link).orElseThrow(() -> HttpError.badRequest("give a feed")).end();
   }
 

@@ -2,7 +2,7 @@ package meridian.service;
 
 import blackboard.client.Saved;
 import blackboard.client.Space;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +43,7 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
     return cluster + "." + id;
   }
 
-  static Optional<FeedPlace> of(Call call, SpaceLink link) {
+  static Optional<FeedPlace> of(HttpCall call, SpaceLink link) {
     return call.query(PARAMETER)
         .map(FORM::matcher)
         .map(parts -> {

@@ -1,7 +1,7 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
@@ -49,7 +49,7 @@ final class Incidents {
         .delete(ONE, Need.WRITE, incidents::end);
   }
 
-  private CompletableFuture<Response> put(Call call) {
+  private CompletableFuture<Response> put(HttpCall call) {
     String name = name(call);
     return change(
         call,
@@ -62,7 +62,7 @@ final class Incidents {
   }
 
   /** Ending an unknown incident succeeds, since it may just have ended by itself. */
-  private CompletableFuture<Response> end(Call call) {
+  private CompletableFuture<Response> end(HttpCall call) {
     long id = idOf(name(call));
     return change(
         call,
@@ -71,7 +71,7 @@ final class Incidents {
                 1, wanted, _ -> IncidentReport.ending(index.catalog().map(), id)));
   }
 
-  private CompletableFuture<Response> change(Call call, Writer.Translator translator) {
+  private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
     Writer.Saver saver =
         (space, tuples) -> link.timedWrites.save(call, "an incident", space, tuples);
     return link.admit(
@@ -80,7 +80,7 @@ final class Incidents {
             link.write(call, Traffic.isLarge(call), translator, saver).thenApply(Origins::receipt));
   }
 
-  private static String name(Call call) {
+  private static String name(HttpCall call) {
     String name = call.path("id");
     if (name.isBlank()
         || name.length() > LONGEST_NAME
@@ -101,7 +101,7 @@ final class Incidents {
     return ttlSeconds.isPresent() ? link.clock.epochMillis() + 1000 * ttlSeconds.getAsLong() : 0;
   }
 
-  private CompletableFuture<Response> show(Call call) {
+  private CompletableFuture<Response> show(HttpCall call) {
     String name = name(call);
     return link.longJob(
         call,
@@ -117,7 +117,7 @@ final class Incidents {
         });
   }
 
-  private CompletableFuture<Response> list(Call call) {
+  private CompletableFuture<Response> list(HttpCall call) {
     long start = call.number("start", 0, Long.MAX_VALUE).orElse(0);
     return link.longJob(call, view -> page(view, start));
   }

@@ -1,7 +1,7 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.JsonBytes;
 import blackboard.web.Response;
@@ -34,7 +34,7 @@ final class IsochroneApi {
   /** The largest first, so that a map which draws them in order hides none. */
   private final List<Long> seconds;
 
-  private IsochroneApi(Call call) {
+  private IsochroneApi(HttpCall call) {
     boolean isStart = call.query("from").isPresent();
     if (isStart == call.query("to").isPresent()) {
       throw HttpError.badRequest("give either from=PLACE or to=PLACE, with seconds=300,600");

@@ -1,7 +1,7 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -25,7 +25,7 @@ final class LongJobs implements AutoCloseable {
         Executors.newFixedThreadPool(count, Thread.ofPlatform().daemon().name(name).factory());
   }
 
-  <T> CompletableFuture<T> run(Call call, MirrorView view, Function<MirrorView, T> body) {
+  <T> CompletableFuture<T> run(HttpCall call, MirrorView view, Function<MirrorView, T> body) {
     return view.hold(
         call.reserve(JOB_BYTES, PATIENCE)
             .thenComposeAsync(_ -> view.compute(body), threads)

@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +45,7 @@ final class Lookups {
     this.link = link;
   }
 
-  CompletableFuture<Response> route(Call call) {
+  CompletableFuture<Response> route(HttpCall call) {
     Trip trip =
         Trip.of(
             call.query("origin").orElse(null),

@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
@@ -37,7 +37,7 @@ final class MapPage {
     routes.get(path, Need.ANY_TOKEN, RouteInput.ANY_PARAMETERS, _ -> response.now());
   }
 
-  private static CompletableFuture<Response> roads(Call call, SpaceLink link) {
+  private static CompletableFuture<Response> roads(HttpCall call, SpaceLink link) {
     String[] sides = Place.required(call, "box").split(",", -1);
     if (sides.length != 4) {
       throw HttpError.badRequest("box must be WEST,SOUTH,EAST,NORTH in degrees");

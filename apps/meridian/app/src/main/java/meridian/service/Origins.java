@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.memory.Use;
@@ -64,7 +64,7 @@ final class Origins implements AutoCloseable {
   /**
    * It holds no room while it waits for the cluster, since stale lookups need that in an outage.
    */
-  CompletableFuture<Response> list(Call call) {
+  CompletableFuture<Response> list(HttpCall call) {
     return link.admit(
         call,
         () ->
@@ -74,7 +74,7 @@ final class Origins implements AutoCloseable {
                     call.executor()));
   }
 
-  CompletableFuture<Response> define(Call call) {
+  CompletableFuture<Response> define(HttpCall call) {
     return change(
         call,
         (index, wanted) -> {
@@ -99,14 +99,14 @@ final class Origins implements AutoCloseable {
   }
 
   /** Removing an unknown origin succeeds, so that a repeated request gets the first one's reply. */
-  CompletableFuture<Response> remove(Call call) {
+  CompletableFuture<Response> remove(HttpCall call) {
     String name = call.path("name");
     return change(
         call, (index, wanted) -> TrafficBatch.ofTuples(1, wanted, _ -> index.remove(name)));
   }
 
   /** It starts from a fresh run, so that it knows the vertices of a map that was just released. */
-  private CompletableFuture<Response> change(Call call, Writer.Translator translator) {
+  private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
     Mirror mirror = link.mirror();
     return link.admit(
         call,
@@ -140,7 +140,7 @@ final class Origins implements AutoCloseable {
     return Response.json(reply);
   }
 
-  CompletableFuture<Response> reach(Call call) {
+  CompletableFuture<Response> reach(HttpCall call) {
     String origin = Place.required(call, "origin");
     int size = (int) call.number("page_size", 1, LARGEST_PAGE).orElse(USUAL_PAGE);
     OptionalLong start = call.number("start", 0, Long.MAX_VALUE);

@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
@@ -65,13 +65,13 @@ final class OsrmApi {
     add(routes, pattern, _ -> CompletableFuture.failedFuture(error));
   }
 
-  private CompletableFuture<Response> answer(String service, Call call) {
+  private CompletableFuture<Response> answer(String service, HttpCall call) {
     return CompletableFuture.completedFuture(call)
         .thenCompose(it -> dispatch(service, it))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(coded(failure)));
   }
 
-  private CompletableFuture<Response> dispatch(String service, Call call) {
+  private CompletableFuture<Response> dispatch(String service, HttpCall call) {
     return switch (service) {
       case "route" -> {
         lookups.increment();
@@ -93,7 +93,7 @@ final class OsrmApi {
   }
 
   private CompletableFuture<Response> run(Query query) {
-    Call call = query.request().call();
+    HttpCall call = query.request().call();
     if (!query.isLong()) {
       return link.lookUp(call, query::answer);
     }

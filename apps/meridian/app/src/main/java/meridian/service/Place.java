@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import meridian.graph.Numbers;
 import meridian.index.RoadIndex;
@@ -57,11 +57,11 @@ sealed interface Place {
     }
   }
 
-  static int radius(Call call) {
+  static int radius(HttpCall call) {
     return (int) call.number("radius", 0, LARGEST_RADIUS_METRES).orElse(USUAL_RADIUS_METRES);
   }
 
-  static String required(Call call, String parameter) {
+  static String required(HttpCall call, String parameter) {
     return call.query(parameter)
         .orElseThrow(() -> HttpError.badRequest("the parameter " + parameter + " is missing"));
   }

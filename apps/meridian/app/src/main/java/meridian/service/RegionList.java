@@ -1,7 +1,7 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ final class RegionList {
   /**
    * A service that holds the whole map lists no regions, and is as good for one place as another.
    */
-  static CompletableFuture<Response> get(Call call, SpaceLink link) {
+  static CompletableFuture<Response> get(HttpCall call, SpaceLink link) {
     Optional<Place> place = call.query("at").map(Place::parse);
     Regions regions = link.regions();
     return regions == null

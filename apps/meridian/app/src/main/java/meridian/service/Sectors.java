@@ -2,7 +2,7 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
@@ -36,7 +36,7 @@ public final class Sectors {
     routes.post(PATH, Need.WRITE, RouteInput.BODY.and("by"), call -> find(call, link));
   }
 
-  private static CompletableFuture<Response> find(Call call, SpaceLink link) {
+  private static CompletableFuture<Response> find(HttpCall call, SpaceLink link) {
     boolean byWay = Traffic.isByWay(call);
     int space = link.space().spec().id();
     return link.prepareWrites(
@@ -50,7 +50,7 @@ public final class Sectors {
         });
   }
 
-  private static long[] ids(Call call) {
+  private static long[] ids(HttpCall call) {
     long[] ids =
         new String(call.body(), ISO_8859_1)
             .lines()

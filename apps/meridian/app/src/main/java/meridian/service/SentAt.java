@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -43,7 +43,7 @@ public final class SentAt {
   }
 
   /** The same saver, held to the request's date if it has one. */
-  static Writer.Saver bound(Call call, Writer.Saver saver) {
+  static Writer.Saver bound(HttpCall call, Writer.Saver saver) {
     OptionalLong given = call.number(PARAMETER, 0, Long.MAX_VALUE);
     if (given.isEmpty()) {
       return saver;

@@ -6,7 +6,7 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.memory.Account;
@@ -392,7 +392,7 @@ final class SpaceLink implements AutoCloseable {
 
   /** Saves a request's rows. A {@code large} one is translated as a long job. */
   CompletableFuture<Writer.Outcome> write(
-      Call call, boolean large, Writer.Translator translator, Writer.Saver saver) {
+      HttpCall call, boolean large, Writer.Translator translator, Writer.Saver saver) {
     Writer.Runner runner =
         new Writer.Runner() {
           @Override
@@ -423,7 +423,7 @@ final class SpaceLink implements AutoCloseable {
   }
 
   /** Runs a large job for a writer, on the latest run. */
-  <T> CompletableFuture<T> prepareWrites(Call call, Function<MirrorView, T> body) {
+  <T> CompletableFuture<T> prepareWrites(HttpCall call, Function<MirrorView, T> body) {
     return admit(call, () -> largeWrites.run(call, mirror().latest(), body));
   }
 
@@ -449,7 +449,7 @@ final class SpaceLink implements AutoCloseable {
   }
 
   /** The run that a lookup's stale, min_run and wait_ms ask for. */
-  CompletableFuture<MirrorView> view(Call call) {
+  CompletableFuture<MirrorView> view(HttpCall call) {
     Mirror mirror = opened().mirror();
     String stale = call.query("stale").orElse(null);
     if (stale != null && !stale.equals("ok")) {
@@ -468,7 +468,7 @@ final class SpaceLink implements AutoCloseable {
   }
 
   private static CompletableFuture<MirrorView> awaited(
-      Call call, Mirror mirror, boolean stale, OptionalLong least, Duration wait) {
+      HttpCall call, Mirror mirror, boolean stale, OptionalLong least, Duration wait) {
     if (stale) {
       return call.whileConnected(mirror.atLeast(least.getAsLong(), wait));
     }
@@ -481,19 +481,19 @@ final class SpaceLink implements AutoCloseable {
   }
 
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */
-  <T> CompletableFuture<T> lookUp(Call call, Searchers.Lookup<T> lookup) {
+  <T> CompletableFuture<T> lookUp(HttpCall call, Searchers.Lookup<T> lookup) {
     return atItsRun(call, view -> searchers.run(view, lookup));
   }
 
   /** The same, unless another region's service takes the trip. */
-  CompletableFuture<Response> route(Call call, Lookups.Trip trip) {
+  CompletableFuture<Response> route(HttpCall call, Lookups.Trip trip) {
     return regions == null
         ? lookUp(call, (index, run) -> Lookups.answer(trip, index, run))
         : atItsRun(call, view -> regions.route(trip, view));
   }
 
   /** The same for lookups that are too many for an HTTP thread. */
-  <T> CompletableFuture<T> lookUpAside(Call call, Searchers.Lookup<T> lookup) {
+  <T> CompletableFuture<T> lookUpAside(HttpCall call, Searchers.Lookup<T> lookup) {
     return atItsRun(call, view -> searchers.runAside(view, lookup));
   }
 
@@ -501,7 +501,7 @@ final class SpaceLink implements AutoCloseable {
    * The same, once there is room for a reply of so many bytes. It holds no room while it waits for
    * its run, and no run while it waits for room.
    */
-  <T> CompletableFuture<T> lookUpAside(Call call, long bytes, Searchers.Lookup<T> lookup) {
+  <T> CompletableFuture<T> lookUpAside(HttpCall call, long bytes, Searchers.Lookup<T> lookup) {
     return atItsRun(
         call,
         due -> {
@@ -513,7 +513,7 @@ final class SpaceLink implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> atItsRun(
-      Call call, Function<MirrorView, CompletableFuture<T>> start) {
+      HttpCall call, Function<MirrorView, CompletableFuture<T>> start) {
     return admit(
         call,
         () -> {
@@ -525,13 +525,13 @@ final class SpaceLink implements AutoCloseable {
   }
 
   /** Runs a large read, at the run that it asks for. */
-  <T> CompletableFuture<T> longJob(Call call, Function<MirrorView, T> body) {
+  <T> CompletableFuture<T> longJob(HttpCall call, Function<MirrorView, T> body) {
     admission.requireRoomForRows();
     return admit(call, () -> view(call).thenCompose(view -> longJobs.run(call, view, body)));
   }
 
   /** Starts a request unless too many are waiting already. */
-  <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
+  <T> CompletableFuture<T> admit(HttpCall call, Supplier<CompletableFuture<T>> request) {
     return admission.admit(call, request);
   }
 

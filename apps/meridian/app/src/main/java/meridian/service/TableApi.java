@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
@@ -35,7 +35,7 @@ final class TableApi {
   }
 
   /** Reading thousands of places would hold up the other connections of an HTTP thread. */
-  private static CompletableFuture<Response> post(Call call, TableReplies replies) {
+  private static CompletableFuture<Response> post(HttpCall call, TableReplies replies) {
     return CompletableFuture.supplyAsync(
             () -> TableRequest.ofBody(call.body()).tripCount(), Thread::startVirtualThread)
         .thenComposeAsync(
@@ -47,7 +47,7 @@ final class TableApi {
    * A request waits as its text, which is what it is charged for, and is read again in its turn.
    */
   private static CompletableFuture<Response> answer(
-      Call call, long trips, Function<Call, TableRequest> reader, TableReplies replies) {
+      HttpCall call, long trips, Function<HttpCall, TableRequest> reader, TableReplies replies) {
     int radius = Place.radius(call);
     boolean distances = call.flag("distances");
     return replies.send(

@@ -1,7 +1,7 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +55,7 @@ final class TableReplies {
   }
 
   /** Sends a table of so many trips, all at the one run that the call asks for. */
-  CompletableFuture<Response> send(Call call, long trips, Searchers.Lookup<TableText> table) {
+  CompletableFuture<Response> send(HttpCall call, long trips, Searchers.Lookup<TableText> table) {
     Function<MirrorView, TableText> begin =
         view -> table.answer(RoadIndex.of(view), view.version());
     return trips <= MOST_TRIPS_AT_ONCE
@@ -70,7 +70,7 @@ final class TableReplies {
   }
 
   private CompletableFuture<Response> stream(
-      Call call, MirrorView view, Function<MirrorView, TableText> begin) {
+      HttpCall call, MirrorView view, Function<MirrorView, TableText> begin) {
     if (!largeTables.tryAcquire()) {
       throw HttpError.busy(
           "this service is sending as many large tables as its heap allows, %d; retry soon"

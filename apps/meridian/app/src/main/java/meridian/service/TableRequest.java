@@ -1,6 +1,6 @@
 package meridian.service;
 
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +24,7 @@ record TableRequest(List<Place> from, List<Place> to) {
   private static final ObjectReader READER =
       JsonMapper.shared().reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
-  static TableRequest ofQuery(Call call) {
+  static TableRequest ofQuery(HttpCall call) {
     return new TableRequest(places(call, "from"), places(call, "to"));
   }
 
@@ -33,7 +33,7 @@ record TableRequest(List<Place> from, List<Place> to) {
   }
 
   /** Ids joined by commas, or positions joined by bars. */
-  private static List<Place> places(Call call, String parameter) {
+  private static List<Place> places(HttpCall call, String parameter) {
     String list = Place.required(call, parameter);
     String[] places = list.split(list.contains("|") || list.contains(".") ? "\\|" : ",", -1);
     requireFew(places.length);

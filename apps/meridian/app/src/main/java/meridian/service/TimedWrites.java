@@ -7,7 +7,7 @@ import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.client.TupleSource;
 import blackboard.program.Schema;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.wire.Digests;
 import java.nio.ByteBuffer;
@@ -45,7 +45,8 @@ final class TimedWrites {
   /**
    * @param feature what the request asks for, as the subject of a refusal
    */
-  CompletableFuture<Saved> save(Call call, String feature, AsyncSpace space, List<Record> tuples) {
+  CompletableFuture<Saved> save(
+      HttpCall call, String feature, AsyncSpace space, List<Record> tuples) {
     MeridianSpace.require(link.space(), IncidentReport.class, feature);
     return rulesRun()
         .thenCompose(_ ->
@@ -57,7 +58,7 @@ final class TimedWrites {
   /**
    * The same for speeds. A space takes its first only if it has room to keep every edge's times.
    */
-  CompletableFuture<Saved> saveSpeeds(Call call, AsyncSpace space, List<Record> tuples) {
+  CompletableFuture<Saved> saveSpeeds(HttpCall call, AsyncSpace space, List<Record> tuples) {
     String feature = "a speed with ttl or observed_at";
     MeridianSpace.require(link.space(), FeedTime.class, feature);
     return link.mirror()
@@ -118,7 +119,7 @@ final class TimedWrites {
   }
 
   /** A repeat's tuples have a later deadline, so it is known by its request instead. */
-  private record Request(Call call, List<Record> tuples) implements TupleSource {
+  private record Request(HttpCall call, List<Record> tuples) implements TupleSource {
     @Override
     public List<Record> under(Schema program) {
       return tuples;

@@ -2,7 +2,7 @@ package meridian.service;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.JsonBytes;
 import blackboard.web.Response;
@@ -56,7 +56,7 @@ final class Traffic {
     this.saver = saver;
   }
 
-  CompletableFuture<Response> postWeights(Call call) {
+  CompletableFuture<Response> postWeights(HttpCall call) {
     boolean add = call.flag("add");
     Writer.Translator whole =
         translator(call, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
@@ -86,20 +86,20 @@ final class Traffic {
     return rows;
   }
 
-  CompletableFuture<Response> postSpeeds(Call call) {
+  CompletableFuture<Response> postSpeeds(HttpCall call) {
     var speeds = new Speeds(call);
     return post(call, translator(call, speeds), speeds, speeds::noteSaved);
   }
 
   /** One request with speeds. */
   private final class Speeds implements Reader, Writer.Saver {
-    private final Call call;
+    private final HttpCall call;
     private final boolean byWay;
     private final OptionalLong ttlSeconds;
     private final long observedMillis;
     private volatile long newestMillis;
 
-    Speeds(Call call) {
+    Speeds(HttpCall call) {
       this.call = call;
       TrafficCsv.refuseJoinedSpeeds(call.body());
       byWay = isByWay(call);
@@ -148,7 +148,7 @@ final class Traffic {
     }
   }
 
-  static boolean isByWay(Call call) {
+  static boolean isByWay(HttpCall call) {
     return switch (call.query("by").orElse("nodes")) {
       case "nodes" -> false;
       case "way" -> true;
@@ -170,7 +170,7 @@ final class Traffic {
     rows.add(row);
   }
 
-  private static Writer.Translator translator(Call call, Reader reader) {
+  private static Writer.Translator translator(HttpCall call, Reader reader) {
     return (index, wanted) -> {
       var warnings = new ArrayList<String>();
       var body = new ByteArrayInputStream(call.body());
@@ -178,12 +178,15 @@ final class Traffic {
     };
   }
 
-  static boolean isLarge(Call call) {
+  static boolean isLarge(HttpCall call) {
     return call.body().length >= LARGE_BODY_BYTES;
   }
 
   private CompletableFuture<Response> post(
-      Call call, Writer.Translator translator, Writer.Saver how, Consumer<Writer.Outcome> onSaved) {
+      HttpCall call,
+      Writer.Translator translator,
+      Writer.Saver how,
+      Consumer<Writer.Outcome> onSaved) {
     return link.admit(
         call,
         () ->
@@ -198,7 +201,7 @@ final class Traffic {
   }
 
   private CompletableFuture<Writer.Outcome> write(
-      Call call, Writer.Translator translator, Writer.Saver how) {
+      HttpCall call, Writer.Translator translator, Writer.Saver how) {
     Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer =
         it -> link.write(call, isLarge(call), translator, it);
     return FeedPlace.of(call, link)
@@ -233,7 +236,7 @@ final class Traffic {
     }
   }
 
-  CompletableFuture<Response> changes(Call call) {
+  CompletableFuture<Response> changes(HttpCall call) {
     var start = call.number("start", 0, Long.MAX_VALUE);
     OptionalLong madeAt =
         start.isPresent() ? call.number("min_run", 0, Long.MAX_VALUE) : OptionalLong.empty();

@@ -22,11 +22,11 @@ final class LostDeploy {
   /** Gives the space's newest revision. The caller's jar may be the only copy of the lost one. */
   static CompletableFuture<SpaceSpec> restore(Client client, SpaceSpec newest, byte[] callersJar) {
     return client
-        .onLoop(() -> stuckAt(client.open(newest).partitions, newest, Upgrade.nameOf(callersJar)))
+        .onLoop(() -> stuckAt(client.open(newest).partitions, newest, Deployer.nameOf(callersJar)))
         .thenCompose(running ->
             running.isEmpty()
                 ? completedFuture(newest)
-                : (Upgrade.nameOf(callersJar).equals(running.get().program())
+                : (Deployer.nameOf(callersJar).equals(running.get().program())
                         ? completedFuture(callersJar)
                         : client.jar(running.get()))
                     .thenCompose(jar -> save(client, newest, jar)));

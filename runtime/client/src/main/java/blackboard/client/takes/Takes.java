@@ -109,7 +109,7 @@ public record Takes<T extends Record>(
           }
           Function<Types, Map.Entry<Types, Taking.Order>> ordering =
               types -> Map.entry(types, order(types, most, leaseMillis, wait));
-          Function<Types, Call> calling = types -> new Call(types, wait, caller, give);
+          Function<Types, TakeCall> calling = types -> new TakeCall(types, wait, caller, give);
           return Futures.either(
               typing.typed(types -> completedFuture(ordering.apply(types))),
               it -> calling.apply(it.getKey()).take(it.getValue()),
@@ -168,7 +168,7 @@ public record Takes<T extends Record>(
   }
 
   /** One call. Its futures complete once its partition knows what became of the tuples. */
-  private final class Call {
+  private final class TakeCall {
     private final Types types;
     private final CompletableFuture<?> caller;
     private final Consumer<Handover<T>> give;
@@ -178,7 +178,7 @@ public record Takes<T extends Record>(
 
     private long orderedMillis;
 
-    Call(Types types, Duration wait, CompletableFuture<?> caller, Consumer<Handover<T>> give) {
+    TakeCall(Types types, Duration wait, CompletableFuture<?> caller, Consumer<Handover<T>> give) {
       this.types = types;
       this.caller = caller;
       this.give = give;

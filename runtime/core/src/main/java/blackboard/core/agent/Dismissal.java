@@ -1,7 +1,7 @@
 package blackboard.core.agent;
 
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.Standing;
+import blackboard.wire.control.MemberStanding;
 
 /**
  * The news that a node is no member.
@@ -9,4 +9,4 @@ import blackboard.wire.control.Standing;
  * @param draining whether it knew that it was to leave
  * @param map the last that it had
  */
-public record Dismissal(Standing standing, boolean draining, ClusterMap map) {}
+public record Dismissal(MemberStanding standing, boolean draining, ClusterMap map) {}

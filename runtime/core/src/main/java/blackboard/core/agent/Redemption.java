@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Redeems the {@link Pledge} in a starting node's folder. If the keeper does not answer, the node
- * starts unsure and goes on asking.
+ * Redeems the {@link CleanStopNote} in a starting node's folder. If the keeper does not answer, the
+ * node starts unsure and goes on asking.
  */
 public final class Redemption {
   private static final long FIRST_ANSWER_MILLIS = 1000;
@@ -38,7 +38,7 @@ public final class Redemption {
 
   /** Runs a job after the first attempt, so that the replicas usually open sure. */
   public void start(Runnable then) {
-    Pledge.NOTE
+    CleanStopNote.NOTE
         .read(parts.storage())
         .ifPresentOrElse(pledge -> ask(pledge, FIRST_ANSWER_MILLIS, then), then);
   }
@@ -47,9 +47,9 @@ public final class Redemption {
     closed = true;
   }
 
-  private void ask(Pledge pledge, long timeoutMillis, Runnable then) {
+  private void ask(CleanStopNote pledge, long timeoutMillis, Runnable then) {
     if (waiting(pledge).isEmpty()) {
-      Pledge.NOTE.delete(parts.storage());
+      CleanStopNote.NOTE.delete(parts.storage());
       then.run();
       return;
     }
@@ -69,12 +69,12 @@ public final class Redemption {
         });
   }
 
-  private void heed(Pledge pledge, Optional<NodeReply> reply) {
+  private void heed(CleanStopNote pledge, Optional<NodeReply> reply) {
     if (!(reply.orElse(null) instanceof NodeReply.Redeemed(boolean isGranted))) {
       later(() -> ask(pledge, ANSWER_MILLIS, () -> {}));
       return;
     }
-    Pledge.NOTE.delete(parts.storage());
+    CleanStopNote.NOTE.delete(parts.storage());
     String verdict =
         isGranted
             ? "has vouched that this folder is the latest"
@@ -85,7 +85,7 @@ public final class Redemption {
     }
   }
 
-  private void reinstate(Pledge pledge) {
+  private void reinstate(CleanStopNote pledge) {
     for (Lineage.Descent it : waiting(pledge)) {
       agent
           .get()
@@ -102,7 +102,7 @@ public final class Redemption {
   }
 
   /** The pledged replicas that have not been sure since. */
-  private List<Lineage.Descent> waiting(Pledge pledge) {
+  private List<Lineage.Descent> waiting(CleanStopNote pledge) {
     Set<Long> pledged = Set.copyOf(pledge.sureBootIds());
     return lineage.intact().stream().filter(it -> pledged.contains(it.sureBootId())).toList();
   }

@@ -5,10 +5,10 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.MemberStanding;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.NodeRequest;
-import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -35,14 +35,14 @@ final class RollCall {
       ClusterMap map,
       NodeConfig config,
       NodeParts parts,
-      Consumer<Standing> then) {
+      Consumer<MemberStanding> then) {
     ask(
         self,
         map,
         config,
         parts,
         it -> it.dismisses(map),
-        found -> then.accept(found.map(Verdict::standing).orElse(Standing.MEMBER)));
+        found -> then.accept(found.map(Verdict::standing).orElse(MemberStanding.MEMBER)));
   }
 
   /** Looks for another process that has the id which this one would take. */
@@ -57,7 +57,9 @@ final class RollCall {
         map,
         config,
         parts,
-        it -> it.judge().node() == claim.node() && it.judge().standingIn(map) == Standing.MEMBER,
+        it ->
+            it.judge().node() == claim.node()
+                && it.judge().standingIn(map) == MemberStanding.MEMBER,
         found -> then.accept(found.map(Verdict::judge)));
   }
 

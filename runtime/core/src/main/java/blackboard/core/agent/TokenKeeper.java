@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps the tokens of other nodes' {@link Pledge}s, and lets one process redeem each. It forgets
- * them all when its own folder is not trusted, since an old copy would redeem them again.
+ * Keeps the tokens of other nodes' {@link CleanStopNote}s, and lets one process redeem each. It
+ * forgets them all when its own folder is not trusted, since an old copy would redeem them again.
  */
 final class TokenKeeper {
   @Since(5)

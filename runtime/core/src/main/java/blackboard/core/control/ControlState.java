@@ -97,7 +97,8 @@ record ControlState(
       map.space(space.spec().id())
           .map(ClusterMap.Space::spec)
           .filter(last ->
-              space.spec().revision() - Leap.skippedRevisions(map, newer) > last.revision() + 1)
+              space.spec().revision() - MapAfterLoss.skippedRevisions(map, newer)
+                  > last.revision() + 1)
           .ifPresent(last -> earlier.add(ControlReply.History.gapAfter(last)));
       if (earlier.isEmpty() || !earlier.getLast().program().equals(space.spec().program())) {
         earlier.add(space.spec());

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Squares the map with moves that only lost entries ordered; see {@link Leap}. An epoch belongs to
- * the era of the control group that gave it out, so none is used twice. A group that has kept its
- * majority says where it is. One that has lost it is where its survivors are.
+ * Squares the map with moves that only lost entries ordered; see {@link MapAfterLoss}. An epoch
+ * belongs to the era of the control group that gave it out, so none is used twice. A group that has
+ * kept its majority says where it is. One that has lost it is where its survivors are.
  */
 public final class LostMoves {
   private LostMoves() {}

@@ -7,12 +7,12 @@ import blackboard.core.host.Reasons;
 import blackboard.core.raft.Amnesia;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.MemberStanding;
 import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
 import blackboard.wire.control.Roll;
-import blackboard.wire.control.Standing;
 import blackboard.wire.control.Symptoms;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -141,7 +141,8 @@ public record Health(
     Map<Integer, NodeStatus> nodes = new TreeMap<>();
     Map<Group, TreeMap<Integer, NodeStatus.Replica>> replicas = new TreeMap<>();
     for (NodeStatus status : statuses) {
-      if (status.cluster() == map.cluster() && status.self().standingIn(map) == Standing.MEMBER) {
+      if (status.cluster() == map.cluster()
+          && status.self().standingIn(map) == MemberStanding.MEMBER) {
         nodes.put(status.node(), status);
         if (status.fitness().unfit().isPresent()) {
           // To its groups it is dead.

@@ -24,24 +24,24 @@ final class CallDispatcher {
     this.replicas = replicas;
   }
 
-  void serve(Call.Origin origin, Envelope envelope) {
+  void serve(ReceivedCall.Origin origin, Envelope envelope) {
     switch (envelope) {
       case ToLeader(long id, long _, Group group, byte[] body) ->
-          serve(group, new Call(loop, origin, id), ReplicaGate::call, body);
+          serve(group, new ReceivedCall(loop, origin, id), ReplicaGate::call, body);
       case ToReplica(long id, long _, Group group, byte[] body, boolean movable) ->
           serve(
               group,
-              new Call(loop, origin, id),
+              new ReceivedCall(loop, origin, id),
               (gate, call, read) -> gate.read(call, read, movable),
               body);
       case Envelope.WhoSucceeds(long id, long _, Group group, int silent) ->
           serve(
               group,
-              new Call(loop, origin, id),
+              new ReceivedCall(loop, origin, id),
               (gate, call, _) -> gate.nameSuccessor(call, silent),
               new byte[0]);
       case ToNode(long id, long _, byte[] body) -> {
-        Call call = new Call(loop, origin, id);
+        ReceivedCall call = new ReceivedCall(loop, origin, id);
         call.handle(() -> owner.call(call, body));
       }
       case Answer _,
@@ -58,10 +58,10 @@ final class CallDispatcher {
   }
 
   private interface Entrance {
-    void admit(ReplicaGate gate, Call call, byte[] body);
+    void admit(ReplicaGate gate, ReceivedCall call, byte[] body);
   }
 
-  private void serve(Group group, Call call, Entrance entrance, byte[] body) {
+  private void serve(Group group, ReceivedCall call, Entrance entrance, byte[] body) {
     Replica replica = replicas.get(group);
     if (replica == null) {
       call.redirect(0, Reasons.NO_REPLICA);

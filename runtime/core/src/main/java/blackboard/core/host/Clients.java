@@ -47,7 +47,7 @@ final class Clients {
   private final Limits limits;
   private final Owner owner;
   private final AtomicLong waitingBytes;
-  private final Call.Server server;
+  private final ReceivedCall.Server server;
   private final Tunnels tunnels;
   private final Logins logins;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
@@ -66,7 +66,7 @@ final class Clients {
       Limits limits,
       Owner owner,
       AtomicLong waitingBytes,
-      Call.Server server) {
+      ReceivedCall.Server server) {
     this.cluster = cluster;
     this.self = self;
     this.loop = loop;
@@ -220,7 +220,7 @@ final class Clients {
     logins.close();
   }
 
-  private final class Client implements Call.Origin {
+  private final class Client implements ReceivedCall.Origin {
     private final Connection connection;
     private final Pushes pushes;
     private final @Nullable Login login;
@@ -274,7 +274,7 @@ final class Clients {
       // Calls that were read before the pause can have answers far larger than themselves.
       boolean swamped =
           envelope instanceof Answer answer
-              && answer.body().length > Call.LARGE_ANSWER_BYTES
+              && answer.body().length > ReceivedCall.LARGE_ANSWER_BYTES
               && isSwamped();
       connection.send(
           CODEC.encode(
@@ -287,7 +287,8 @@ final class Clients {
     private boolean isSwamped() {
       long own = connection.queuedBytes();
       long most = Math.max(MIN_UNREAD_BYTES, 2 * limits.queueBytes());
-      boolean swamped = own > most || (own > Call.LARGE_ANSWER_BYTES && unreadBytes() > 2 * most);
+      boolean swamped =
+          own > most || (own > ReceivedCall.LARGE_ANSWER_BYTES && unreadBytes() > 2 * most);
       behind.add(this);
       return swamped;
     }

@@ -30,7 +30,7 @@ final class NodeCalls {
   private final Owner owner;
   private final LeaderRouter router;
   private final Detours detours;
-  private final Call.Server server;
+  private final ReceivedCall.Server server;
   private final RandomGenerator random;
   private final Map<Long, Pending> awaitingReply = new LinkedHashMap<>();
 
@@ -44,7 +44,7 @@ final class NodeCalls {
       Owner owner,
       LeaderRouter router,
       Detours detours,
-      Call.Server server,
+      ReceivedCall.Server server,
       RandomGenerator random) {
     this.cluster = cluster;
     this.self = self;
@@ -118,7 +118,7 @@ final class NodeCalls {
     }
   }
 
-  private record From(NodeCalls calls, int node) implements Call.Origin {
+  private record From(NodeCalls calls, int node) implements ReceivedCall.Origin {
     @Override
     public void reply(Envelope envelope) {
       calls.deliver(node, envelope);

@@ -37,7 +37,7 @@ final class Replica implements Environment {
   private static final Codec<Members> MEMBERS = Codec.of(Members.class);
 
   /** The parts of the status whose change the node wants to hear of. */
-  private record Standing(int leader, boolean serving, boolean sure, Members members) {}
+  private record Reported(int leader, boolean serving, boolean sure, Members members) {}
 
   private final Facilities shared;
   private final int self;
@@ -67,7 +67,7 @@ final class Replica implements Environment {
 
   private @Nullable ImageReceiver receiver;
   private @Nullable Tenure tenure;
-  private Standing reported = new Standing(0, false, false, Members.NONE);
+  private Reported reported = new Reported(0, false, false, Members.NONE);
   private int lastLeader;
   private long countedBytes;
   private boolean flushDue;
@@ -627,7 +627,7 @@ final class Replica implements Environment {
         || reported.sure() != log.sure()
         || reported.members() != members) {
       lastLeader = raft.leader() == 0 ? lastLeader : raft.leader();
-      reported = new Standing(raft.leader(), isServing(), log.sure(), members);
+      reported = new Reported(raft.leader(), isServing(), log.sure(), members);
       reviewRoom();
       loop.execute(() -> owner.changed(group));
     }

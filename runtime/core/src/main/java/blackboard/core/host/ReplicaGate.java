@@ -40,14 +40,14 @@ final class ReplicaGate {
   private final Replica replica;
   private final Machine machine;
   private final Actor actor;
-  private final Set<Call> leaderCalls = new LinkedHashSet<>();
-  private final Set<Call> reads = new LinkedHashSet<>();
-  private final Set<Call> movableReads = new LinkedHashSet<>();
+  private final Set<ReceivedCall> leaderCalls = new LinkedHashSet<>();
+  private final Set<ReceivedCall> reads = new LinkedHashSet<>();
+  private final Set<ReceivedCall> movableReads = new LinkedHashSet<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private long holds;
 
   /** The calls that ask who leads in place of a node. */
-  private final Map<Call, Integer> inquiries = new LinkedHashMap<>();
+  private final Map<ReceivedCall, Integer> inquiries = new LinkedHashMap<>();
 
   ReplicaGate(Facilities shared, Replica replica, Machine machine, Actor actor) {
     self = shared.node();
@@ -63,7 +63,7 @@ final class ReplicaGate {
     this.actor = actor;
   }
 
-  void call(Call call, byte[] body) {
+  void call(ReceivedCall call, byte[] body) {
     if (replica.isServing()) {
       call.joinUntilAnswered(leaderCalls);
       actor.tell(() -> call.handle(() -> machine.call(call, body)), cost(body));
@@ -86,7 +86,7 @@ final class ReplicaGate {
     }
   }
 
-  void read(Call call, byte[] body, boolean movable) {
+  void read(ReceivedCall call, byte[] body, boolean movable) {
     if (!replica.mayAnswer()) {
       int leader = replica.raft.leader();
       call.redirect(
@@ -108,14 +108,14 @@ final class ReplicaGate {
   }
 
   /** Redirects a call as soon as some other node than this one is known to lead. */
-  void nameSuccessor(Call call, int silentNode) {
+  void nameSuccessor(ReceivedCall call, int silentNode) {
     inquiries.put(call, silentNode);
     waitingBytes.addAndGet(OVERHEAD_BYTES);
     loop.schedule(HostTimings.HOLD_MILLIS, () -> endInquiry(call, 0));
     replica.flushSoon();
   }
 
-  private void endInquiry(Call call, int leader) {
+  private void endInquiry(ReceivedCall call, int leader) {
     if (inquiries.remove(call) != null) {
       waitingBytes.addAndGet(-OVERHEAD_BYTES);
       call.redirect(leader, "");
@@ -124,7 +124,7 @@ final class ReplicaGate {
 
   /** The machine will never answer the calls that it has. They may still take effect. */
   void deposed() {
-    for (Call call : leaderCalls) {
+    for (ReceivedCall call : leaderCalls) {
       hold(new Waiting(0, () -> redirect(call), () -> redirect(call)));
     }
     leaderCalls.clear();
@@ -188,7 +188,7 @@ final class ReplicaGate {
         && replica.raft.leader() != self;
   }
 
-  private void redirect(Call call) {
+  private void redirect(ReceivedCall call) {
     call.redirect(replica.raft.leader(), replica.reason());
   }
 

@@ -211,7 +211,7 @@ final class Tenure implements Leadership {
   }
 
   private static void answer(Caller caller, byte[] body) {
-    if (caller instanceof Call call) {
+    if (caller instanceof ReceivedCall call) {
       call.answerOnLoop(body);
     } else {
       caller.answer(body);

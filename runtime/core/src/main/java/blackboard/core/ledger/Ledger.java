@@ -4,11 +4,11 @@ import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.progress.Balance;
+import blackboard.core.progress.CoordinatorState;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
-import blackboard.core.progress.Standing;
 import blackboard.core.progress.TierCrossing;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.SkippedVersions;
@@ -39,7 +39,7 @@ public final class Ledger {
 
   private final Context context;
   private final long firstVersion;
-  private final Life life;
+  private final LifeAfterLoss life;
   private Phase phase;
   private long admittedMillis;
   private long admitBelow;
@@ -61,15 +61,15 @@ public final class Ledger {
   /** This partition's phase and, at the coordinator, those of the later tiers. */
   private List<Phase> phases;
 
-  private Past savedPast;
+  private TierMeta savedPast;
   private int savedCallOffs;
 
   public Ledger(Context context, long firstVersion) {
     Meta meta = Meta.of(context.store, firstVersion);
     this.firstVersion = firstVersion;
     this.context = context;
-    life = Life.of(context.store);
-    savedPast = Past.of(context.store);
+    life = LifeAfterLoss.of(context.store);
+    savedPast = TierMeta.of(context.store);
     byte[] stored = context.store.get(Trees.META, Trees.META_CALL_OFFS, 0, 0);
     savedCallOffs = stored == null ? 0 : COUNTS.decode(stored).intValue();
     phase = meta.place().phase(savedPast.joint()).withCallOffs(savedCallOffs);
@@ -106,14 +106,14 @@ public final class Ledger {
             late)
         .save(context.store);
     var past =
-        new Past(
+        new TierMeta(
             parkedBefore,
             phase.joint(),
             crossing,
             deferred,
             deferredStage,
             dues(),
-            phases.stream().skip(1).map(Past.Tier::new).toList(),
+            phases.stream().skip(1).map(TierMeta.Tier::new).toList(),
             endings);
     if (!past.equals(savedPast)) {
       past.save(context.store);
@@ -127,7 +127,7 @@ public final class Ledger {
   }
 
   /** Enters later phases, at the start of a batch; returns whether that admits a run. */
-  public boolean enter(Standing standing, Predicate<Due> isAcknowledged) {
+  public boolean enter(CoordinatorState standing, Predicate<Due> isAcknowledged) {
     Phase next = standing.first();
     phases = standing.phases();
     endings = standing.endings();
@@ -247,7 +247,7 @@ public final class Ledger {
     return (turn << TIME_BITS) + (revision << TURN_STEP_BITS);
   }
 
-  public Life life() {
+  public LifeAfterLoss life() {
     return life;
   }
 
@@ -278,15 +278,15 @@ public final class Ledger {
 
   /** If a state between runs does not show the last one, its leader must ask for another. */
   public boolean isAsRunLeftIt(long parked) {
-    return Past.isAsRunLeftIt(context.store, phase, parkedBefore, parked);
+    return TierMeta.isAsRunLeftIt(context.store, phase, parkedBefore, parked);
   }
 
   public long parkedBefore() {
     return parkedBefore;
   }
 
-  public Standing standing() {
-    return new Standing(phases, endings);
+  public CoordinatorState standing() {
+    return new CoordinatorState(phases, endings);
   }
 
   public TierCrossing crossing(boolean wantsJoint) {

@@ -23,7 +23,7 @@ final class Delivery {
 
   private static final int MOST_DOUBLINGS = 6;
 
-  private final Pauses pauses = new Pauses();
+  private final LinkStalls pauses = new LinkStalls();
   private long sentFrames;
   private long readFrames;
   private long readBytes;
@@ -57,7 +57,8 @@ final class Delivery {
     } else if (pauses.areFrequent()) {
       return Optional.of(
           "what was sent to it was held up for %d ms or more %d times in %d s"
-              .formatted(Pauses.LEAST_MILLIS, pauses.count(), RecentCount.MEMORY_MILLIS / 1000));
+              .formatted(
+                  LinkStalls.LEAST_MILLIS, pauses.count(), RecentCount.MEMORY_MILLIS / 1000));
     }
     return Optional.empty();
   }

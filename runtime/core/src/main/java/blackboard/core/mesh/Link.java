@@ -16,8 +16,8 @@ import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.MemberStanding;
 import blackboard.wire.control.NodeReply.Verdict;
-import blackboard.wire.control.Standing;
 import blackboard.wire.control.Symptoms.BadLink;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -274,7 +274,7 @@ final class Link implements Network.Receiver {
 
   /** The peer is told why when it connects again. */
   void review() {
-    if (peer != null && links.standing(peer) != Standing.MEMBER) {
+    if (peer != null && links.standing(peer) != MemberStanding.MEMBER) {
       peer = null;
       closeInbound();
       fail("it is no longer a member");

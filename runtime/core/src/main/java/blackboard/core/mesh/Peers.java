@@ -2,8 +2,8 @@ package blackboard.core.mesh;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.MemberStanding;
 import blackboard.wire.control.NodeReply.Verdict;
-import blackboard.wire.control.Standing;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,7 +26,7 @@ public interface Peers {
   }
 
   default Verdict judge(Incarnation peer) {
-    return new Verdict(Standing.MEMBER, incarnation(), 0);
+    return new Verdict(MemberStanding.MEMBER, incarnation(), 0);
   }
 
   /** Whether a peer has yet to learn from the map that its folder may be an old one. */

@@ -11,10 +11,10 @@ import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.core.progress.CoordinatorState;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.Signal;
-import blackboard.core.progress.Standing;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Surroundings;
 import blackboard.core.room.Surroundings.Loaded;
@@ -186,7 +186,7 @@ final class Leader {
     // No version may lack a merge whose arrival it has.
     boolean owesMerges = OwedMerges.anyIn(context.store);
     boolean awaitsEngine = owesMerges ? parts.currentEngine() == null : runNeedsEngine();
-    Standing heard = owesMerges ? ledger.standing() : tracker.heard();
+    CoordinatorState heard = owesMerges ? ledger.standing() : tracker.heard();
     if (servesBefore(heard.first().cut(), startNanos)) {
       return endSilentBatch(loaded);
     }
@@ -271,8 +271,8 @@ final class Leader {
   }
 
   /** An entry lies within one phase, so the next must wait while one is open. */
-  private Entered enterPhase(Standing next, Optional<Loaded> loaded) {
-    Standing before = ledger.standing();
+  private Entered enterPhase(CoordinatorState next, Optional<Loaded> loaded) {
+    CoordinatorState before = ledger.standing();
     boolean admitsRun =
         !entryIsOpen && !next.equals(before) && ledger.enter(next, senders::isAcknowledged);
     calls.enteredPhase();

@@ -5,8 +5,8 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Splice;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
-import blackboard.core.ledger.Life;
-import blackboard.core.ledger.Life.Step;
+import blackboard.core.ledger.LifeAfterLoss;
+import blackboard.core.ledger.LifeAfterLoss.Step;
 import blackboard.core.limits.Eras;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
@@ -26,7 +26,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Takes a leader's partition into the space's next {@link Life}, in place of a {@link Leader}.
+ * Takes a leader's partition into the space's next {@link LifeAfterLoss}, in place of a {@link
+ * Leader}.
  *
  * <p>A partition that may have gone back asks every other for its life's number, and takes the
  * next. Whoever hears of that number stops, and asks every other where it stands. With all the
@@ -50,7 +51,7 @@ final class Revival {
   /** The answers of the present step, by partition. */
   private final Map<Integer, Message.Mail> answers = new TreeMap<>();
 
-  private Life life;
+  private LifeAfterLoss life;
   private long askNanos;
 
   /** A partition's newest state, ready to be changed. */
@@ -67,7 +68,7 @@ final class Revival {
     this.surroundings = surroundings;
     this.leadership = leadership;
     this.log = log;
-    life = Life.of(log.newest());
+    life = LifeAfterLoss.of(log.newest());
     askNanos = surroundings.nanos();
     long era = Eras.of(leadership.term());
     if (era > life.era()) {
@@ -75,7 +76,7 @@ final class Revival {
       // The lost history may have begun the life that was bid for, and one in each era between.
       long reached = Math.max(state.ledger.phase().nextRun(), life.start().version());
       long version = SkippedVersions.after(reached, spec.firstVersion(), era - life.era());
-      enter(new Life(life.number(), era, Step.NUMBERING, bid(state, version)), state);
+      enter(new LifeAfterLoss(life.number(), era, Step.NUMBERING, bid(state, version)), state);
     }
   }
 
@@ -102,7 +103,7 @@ final class Revival {
         state.context.clockMillis = Math.max(state.context.clockMillis, clockMillis);
         long own = SkippedVersions.after(state.ledger.phase().nextRun(), spec.firstVersion(), 1);
         Phase bid = bid(state, Math.max(own, life.start().version()));
-        enter(new Life(mail.life(), life.era(), Step.COMPARING, bid), state);
+        enter(new LifeAfterLoss(mail.life(), life.era(), Step.COMPARING, bid), state);
       }
       if (!compares || life.step() != Step.NUMBERING) {
         State state = open(log.newest().fork());
@@ -165,7 +166,7 @@ final class Revival {
     State state = open(log.newest().fork());
     // The lost history may have skipped some too.
     state.context.nextNumber += (number - life.number()) * SKIPPED_NUMBERS;
-    enter(new Life(number, life.era(), Step.COMPARING, life.start()), state);
+    enter(new LifeAfterLoss(number, life.era(), Step.COMPARING, life.start()), state);
   }
 
   private void begin(Loaded newest) {
@@ -185,7 +186,7 @@ final class Revival {
     state.ledger.restart(start);
     answers.forEach(
         (other, mail) -> Splice.join(store, state.ledger, schema, other, stand(mail).ends()));
-    enter(new Life(life.number(), life.era(), Step.BEGUN, start), state);
+    enter(new LifeAfterLoss(life.number(), life.era(), Step.BEGUN, start), state);
   }
 
   private static boolean follows(SpaceSpec newest, Phase start) {
@@ -210,7 +211,7 @@ final class Revival {
     return new State(store, context, new Ledger(context, spec.firstVersion()));
   }
 
-  private void enter(Life next, State state) {
+  private void enter(LifeAfterLoss next, State state) {
     life = next;
     answers.clear();
     askNanos = surroundings.nanos();

@@ -1,7 +1,7 @@
 package blackboard.core.partition;
 
 import blackboard.core.limits.HostTimings;
-import blackboard.core.progress.Standing;
+import blackboard.core.progress.CoordinatorState;
 import blackboard.wire.DelayHistogram;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -26,7 +26,7 @@ final class RunClock {
     this.waits = waits;
   }
 
-  void note(Standing standing, boolean wantsRun, long nowNanos) {
+  void note(CoordinatorState standing, boolean wantsRun, long nowNanos) {
     oldestRun = standing.phases().getLast().closed() + 1;
     long newestRun = standing.first().nextRun() - (wantsRun ? 0 : 1);
     while (!starts.isEmpty() && starts.getFirst().run < oldestRun) {

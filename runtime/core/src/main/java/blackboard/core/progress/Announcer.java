@@ -22,12 +22,12 @@ final class Announcer {
   private long readable = -1;
   private long cleanSince;
 
-  Announcer(Standing standing) {
+  Announcer(CoordinatorState standing) {
     judged = standing.phases().stream().mapToLong(phase -> phase.closed() - 1).toArray();
     cleanSince = standing.last().closed();
   }
 
-  void judge(Standing standing, List<Report> reports) {
+  void judge(CoordinatorState standing, List<Report> reports) {
     for (int tier = 0; tier < judged.length; tier++) {
       Cuts cuts = reports.get(tier).cuts();
       long closed = Math.min(cuts.closed(), standing.phases().get(tier).closed());
@@ -49,12 +49,12 @@ final class Announcer {
     readable = Math.max(readable, newest);
   }
 
-  Standing withoutTorn(Standing standing) {
+  CoordinatorState withoutTorn(CoordinatorState standing) {
     return torn.isEmpty() ? standing : standing.without(torn);
   }
 
   /** The newest version that can be read. */
-  Ending readable(Standing standing) {
+  Ending readable(CoordinatorState standing) {
     return withoutTorn(standing).newestUpTo(readable);
   }
 

@@ -8,8 +8,8 @@ import java.util.Optional;
 
 /**
  * Moves a space from phase to phase. It is the extra duty of partition 0's leader, and stores only
- * a {@link Standing}, so a new leader just asks for reports again. A list of reports has one for
- * each tier, about that tier's phase.
+ * a {@link CoordinatorState}, so a new leader just asks for reports again. A list of reports has
+ * one for each tier, about that tier's phase.
  *
  * <p>A tier's phase only advances, and only once all its partitions have reported the present one.
  * It has at most one version that is left and not closed, and is never ahead of the tier before.
@@ -24,7 +24,7 @@ public final class Coordinator {
   private final long[] probeMillis;
 
   private long question = Signal.NO_QUESTION;
-  private Standing last;
+  private CoordinatorState last;
 
   /**
    * What to do now.
@@ -33,7 +33,7 @@ public final class Coordinator {
    * @param probes what to ask of each tier
    * @param dueMillis when to decide again even if nothing is heard
    */
-  public record Decision(Standing standing, List<Signal.Probe> probes, long dueMillis) {}
+  public record Decision(CoordinatorState standing, List<Signal.Probe> probes, long dueMillis) {}
 
   /**
    * The newest revision of the program that this node has loaded, or 0 while the space may not
@@ -55,7 +55,8 @@ public final class Coordinator {
     LAPSED_HOLD
   }
 
-  private Coordinator(SpaceProtocol protocol, int partitions, Standing standing, long nowMillis) {
+  private Coordinator(
+      SpaceProtocol protocol, int partitions, CoordinatorState standing, long nowMillis) {
     this.protocol = protocol;
     // Asking again costs every partition a message, and a large space is slower to answer.
     repeatMillis = Reporter.REPEAT_MILLIS + partitions / 4;
@@ -67,23 +68,27 @@ public final class Coordinator {
   }
 
   public static Coordinator freeRunning(
-      long term, int partitions, Standing standing, long nowMillis) {
+      long term, int partitions, CoordinatorState standing, long nowMillis) {
     return new Coordinator(new FreeRunning(term), partitions, standing, nowMillis);
   }
 
   public static Coordinator inRuns(
-      long term, long firstVersion, PartitionTable table, Standing standing, long nowMillis) {
+      long term,
+      long firstVersion,
+      PartitionTable table,
+      CoordinatorState standing,
+      long nowMillis) {
     return new Coordinator(
         new InRuns(firstVersion, table, term, nowMillis), table.partitions(), standing, nowMillis);
   }
 
   /** Asks for a version with every write acknowledged so far. */
-  public Goal fresh(Standing standing) {
+  public Goal fresh(CoordinatorState standing) {
     return protocol.fresh(standing);
   }
 
   /** Asks for the end of the work that was acknowledged so far. */
-  public Goal end(Standing standing) {
+  public Goal end(CoordinatorState standing) {
     return protocol.end(standing);
   }
 
@@ -98,7 +103,7 @@ public final class Coordinator {
   }
 
   /** What the reports prove. */
-  public KnownProgress observe(Standing standing, List<Report> reports, Revision newest) {
+  public KnownProgress observe(CoordinatorState standing, List<Report> reports, Revision newest) {
     announcer.judge(standing, reports);
     Ending readable = announcer.readable(standing);
     Phase phase = standing.first();
@@ -121,7 +126,7 @@ public final class Coordinator {
 
   /** Acts on the reports that were just observed. */
   public Decision decide(
-      Standing standing,
+      CoordinatorState standing,
       List<Report> reports,
       Revision newest,
       boolean endAwaited,
@@ -131,7 +136,8 @@ public final class Coordinator {
     boolean asks = switching.wantsAnswers(standing, whole, newest, nowMillis) || endAwaited;
     question = protocol.ask(standing, asks, whole.current());
     boolean anew = question != asked && question != Signal.NO_QUESTION;
-    Standing next = next(announcer.withoutTorn(standing), reports, asked, newest, nowMillis);
+    CoordinatorState next =
+        next(announcer.withoutTorn(standing), reports, asked, newest, nowMillis);
     check(standing, next);
     long dueMillis = protocol.dueMillis() > nowMillis ? protocol.dueMillis() : Long.MAX_VALUE;
     List<Optional<List<Due>>> openings = protocol.openings(next);
@@ -164,8 +170,12 @@ public final class Coordinator {
   }
 
   /** All tiers drain and change their revision together, wherever each is in its run. */
-  private Standing next(
-      Standing standing, List<Report> reports, long answered, Revision newest, long nowMillis) {
+  private CoordinatorState next(
+      CoordinatorState standing,
+      List<Report> reports,
+      long answered,
+      Revision newest,
+      long nowMillis) {
     int overtaken = standing.overtakenTier();
     if (overtaken >= 0) {
       // Its run is over, and a new revision must not give it more to do there.
@@ -179,7 +189,7 @@ public final class Coordinator {
         .orElseGet(() -> protocol.next(standing, reports, nowMillis));
   }
 
-  private static void check(Standing from, Standing to) {
+  private static void check(CoordinatorState from, CoordinatorState to) {
     for (int tier = 0; from != to && tier < to.tiers(); tier++) {
       Phase before = from.phases().get(tier);
       Phase after = to.phases().get(tier);
@@ -193,7 +203,7 @@ public final class Coordinator {
   }
 
   /** Why the oldest open version has not come further, in words for a user. */
-  public String waitsFor(Standing standing, List<Report> reports, Revision newest) {
+  public String waitsFor(CoordinatorState standing, List<Report> reports, Revision newest) {
     Report whole = Report.sum(reports);
     if (newest.follows(standing.first()) && whole.current() && whole.loaded() < newest.number) {
       return ("a node has yet to load revision %d of the program; see cluster status."

@@ -20,21 +20,21 @@ final class FreeRunning implements SpaceProtocol {
   }
 
   @Override
-  public Goal fresh(Standing standing) {
+  public Goal fresh(CoordinatorState standing) {
     wantedVersion = Math.max(wantedVersion, standing.first().version());
     return new Goal.Version(standing.first().version());
   }
 
   /** A deposed leader gets no answer to a question that is yet to be asked. */
   @Override
-  public Goal end(Standing standing) {
+  public Goal end(CoordinatorState standing) {
     wantedQuestion = lastQuestion + 1;
     return new Goal.Quiet(wantedQuestion);
   }
 
   /** One question at a time, or a stream of awaits would keep any from being answered. */
   @Override
-  public long ask(Standing standing, boolean endAwaited, boolean answered) {
+  public long ask(CoordinatorState standing, boolean endAwaited, boolean answered) {
     if (endAwaited && wantedQuestion > lastQuestion && (answered || !asking)) {
       lastQuestion++;
     }
@@ -43,13 +43,13 @@ final class FreeRunning implements SpaceProtocol {
   }
 
   @Override
-  public Standing next(Standing standing, List<Report> reports, long nowMillis) {
+  public CoordinatorState next(CoordinatorState standing, List<Report> reports, long nowMillis) {
     Phase phase = standing.first();
     Report report = reports.getFirst();
     if (!report.current()) {
       return standing;
     }
-    Standing next = standing;
+    CoordinatorState next = standing;
     if (isUnderWay(standing, 0) && report.late().isZero()) {
       long left = phase.version() - 1;
       next = standing.with(0, phase.closing(left)).with(new Ending(left, report.parkedBefore()));
@@ -69,7 +69,7 @@ final class FreeRunning implements SpaceProtocol {
   public void heard(List<Due> dues) {}
 
   @Override
-  public List<Optional<List<Due>>> openings(Standing decided) {
+  public List<Optional<List<Due>>> openings(CoordinatorState decided) {
     return List.of(Optional.empty());
   }
 
@@ -79,7 +79,7 @@ final class FreeRunning implements SpaceProtocol {
   }
 
   @Override
-  public boolean isUnderWay(Standing standing, int tier) {
+  public boolean isUnderWay(CoordinatorState standing, int tier) {
     return standing.first().closed() < standing.first().version() - 1;
   }
 

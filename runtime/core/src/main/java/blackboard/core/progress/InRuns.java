@@ -33,13 +33,13 @@ final class InRuns implements SpaceProtocol {
 
   /** No tier is ahead of the first, so no write has a later stamp than that tier gives. */
   @Override
-  public Goal fresh(Standing standing) {
+  public Goal fresh(CoordinatorState standing) {
     wantedRun = Math.max(wantedRun, standing.first().nextRun());
     return new Goal.Version(standing.first().nextRun());
   }
 
   @Override
-  public Goal end(Standing standing) {
+  public Goal end(CoordinatorState standing) {
     return fresh(standing);
   }
 
@@ -49,7 +49,7 @@ final class InRuns implements SpaceProtocol {
   }
 
   @Override
-  public long ask(Standing standing, boolean endAwaited, boolean answered) {
+  public long ask(CoordinatorState standing, boolean endAwaited, boolean answered) {
     return openings.ask(standing, answered);
   }
 
@@ -59,12 +59,12 @@ final class InRuns implements SpaceProtocol {
   }
 
   @Override
-  public List<Optional<List<Due>>> openings(Standing decided) {
+  public List<Optional<List<Due>>> openings(CoordinatorState decided) {
     return openings.decided(decided);
   }
 
   @Override
-  public Standing next(Standing standing, List<Report> reports, long nowMillis) {
+  public CoordinatorState next(CoordinatorState standing, List<Report> reports, long nowMillis) {
     dueMillis = Long.MAX_VALUE;
     if (standing.first().paused() || openings.isAsking()) {
       return standing;
@@ -72,7 +72,7 @@ final class InRuns implements SpaceProtocol {
     if (standing.first().joint()) {
       return nextTogether(standing, Report.sum(reports));
     }
-    Standing next = standing;
+    CoordinatorState next = standing;
     for (int tier = 0; tier < standing.tiers(); tier++) {
       next = advance(next, tier, reports.get(tier));
       Phase phase = next.phases().get(tier);
@@ -103,7 +103,7 @@ final class InRuns implements SpaceProtocol {
     return cut(next, nowMillis);
   }
 
-  private static Standing advance(Standing standing, int tier, Report report) {
+  private static CoordinatorState advance(CoordinatorState standing, int tier, Report report) {
     Phase phase = standing.phases().get(tier);
     if (!phase.isAdmitted() || !report.isSettledWithinTier() || report.rulePaused()) {
       return standing;
@@ -113,7 +113,7 @@ final class InRuns implements SpaceProtocol {
         : standing.ending(tier, report);
   }
 
-  private static Standing nextTogether(Standing standing, Report whole) {
+  private static CoordinatorState nextTogether(CoordinatorState standing, Report whole) {
     if (!whole.isSettled() || whole.rulePaused()) {
       return standing;
     }
@@ -125,7 +125,7 @@ final class InRuns implements SpaceProtocol {
   }
 
   /** While a tier admits a run, its inbox is not yet a sign that it wants another. */
-  private boolean isWanted(Standing standing, List<Report> reports) {
+  private boolean isWanted(CoordinatorState standing, List<Report> reports) {
     long run = standing.first().nextRun();
     for (int tier = 0; tier < standing.tiers(); tier++) {
       Phase phase = standing.phases().get(tier);
@@ -140,13 +140,13 @@ final class InRuns implements SpaceProtocol {
     return wantedRun >= run;
   }
 
-  private static Standing join(Standing standing, List<Report> reports) {
+  private static CoordinatorState join(CoordinatorState standing, List<Report> reports) {
     return standing.last().equals(standing.first()) && Report.sum(reports).current()
         ? standing.withEach(Phase::joined)
         : standing;
   }
 
-  private Standing cut(Standing standing, long nowMillis) {
+  private CoordinatorState cut(CoordinatorState standing, long nowMillis) {
     long earliestMillis = spacing.nextCutMillis(standing);
     if (wantedRun < standing.first().nextRun()) {
       earliestMillis = Math.max(earliestMillis, pace.nextRunMillis());
@@ -155,7 +155,7 @@ final class InRuns implements SpaceProtocol {
       dueMillis = earliestMillis;
       return standing;
     }
-    Standing next = standing.with(0, standing.first().atStage(0));
+    CoordinatorState next = standing.with(0, standing.first().atStage(0));
     spacing.note(standing, next, nowMillis);
     pace.runBegins(nowMillis);
     return next;
@@ -167,7 +167,7 @@ final class InRuns implements SpaceProtocol {
   }
 
   @Override
-  public boolean isUnderWay(Standing standing, int tier) {
+  public boolean isUnderWay(CoordinatorState standing, int tier) {
     Phase phase = standing.phases().get(tier);
     return phase.isAdmitted()
         || (tier > 0 && standing.phases().get(tier - 1).closed() >= phase.version());

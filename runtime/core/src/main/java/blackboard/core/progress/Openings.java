@@ -50,7 +50,7 @@ final class Openings {
   }
 
   /** The question to put now, given whether all have answered the last one. */
-  long ask(Standing standing, boolean answered) {
+  long ask(CoordinatorState standing, boolean answered) {
     if (!isAsLeft(standing)) {
       phases = standing.phases();
       Collections.fill(openings, Optional.empty());
@@ -71,7 +71,7 @@ final class Openings {
     return asking ? lastQuestion : Signal.NO_QUESTION;
   }
 
-  private boolean isAsLeft(Standing standing) {
+  private boolean isAsLeft(CoordinatorState standing) {
     for (int tier = 0; tier < phases.size(); tier++) {
       if (!phases.get(tier).isSameStage(standing.phases().get(tier))) {
         return false;
@@ -85,7 +85,7 @@ final class Openings {
   }
 
   /** Notes the coordinator's decision, which may open stages, and gives each tier's opening. */
-  List<Optional<List<Due>>> decided(Standing next) {
+  List<Optional<List<Due>>> decided(CoordinatorState next) {
     for (int tier = 0; tier < phases.size(); tier++) {
       Phase before = phases.get(tier);
       Phase after = next.phases().get(tier);

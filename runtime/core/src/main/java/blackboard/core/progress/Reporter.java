@@ -152,7 +152,9 @@ public final class Reporter {
     return isOpen(phase) ? Optional.of(owed.getOrDefault(member, List.of())) : Optional.empty();
   }
 
-  /** Says whether the children may be left in a run that has ended; see {@link Standing}. */
+  /**
+   * Says whether the children may be left in a run that has ended; see {@link CoordinatorState}.
+   */
   public void keepEnd(boolean keeps) {
     keepsEnd = keeps;
   }

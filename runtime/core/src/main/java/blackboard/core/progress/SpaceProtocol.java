@@ -12,28 +12,28 @@ sealed interface SpaceProtocol permits FreeRunning, InRuns {
    * Asks for a version with every write acknowledged so far. That version ends in an entry which is
    * yet to be proposed, so a deposed leader cannot answer.
    */
-  Goal fresh(Standing standing);
+  Goal fresh(CoordinatorState standing);
 
   /** Asks for the end of the work that was acknowledged so far. */
-  Goal end(Standing standing);
+  Goal end(CoordinatorState standing);
 
   /** The question to put to the partitions now, or {@link Signal#NO_QUESTION}. */
-  long ask(Standing standing, boolean endAwaited, boolean answered);
+  long ask(CoordinatorState standing, boolean endAwaited, boolean answered);
 
   /** The next step, under a program that stays. A tier moves only on a current report. */
-  Standing next(Standing standing, List<Report> reports, long nowMillis);
+  CoordinatorState next(CoordinatorState standing, List<Report> reports, long nowMillis);
 
   /** Notes the dues of a report, before the report is acted on. */
   void heard(List<Due> dues);
 
   /** Notes a decision, and says what each tier is owed in the stage that it leaves open. */
-  List<Optional<List<Due>>> openings(Standing decided);
+  List<Optional<List<Due>>> openings(CoordinatorState decided);
 
   /** When {@link #next} may give another answer though nothing has been heard. */
   long dueMillis();
 
   /** Whether a tier owes its part of a version that is on its way to being closed. */
-  boolean isUnderWay(Standing standing, int tier);
+  boolean isUnderWay(CoordinatorState standing, int tier);
 
   /** Says where a tier stands, before a reason why it waits. */
   String describe(Phase phase);

@@ -17,7 +17,7 @@ final class Spacing {
   }
 
   /** Notes the runs that tiers begin and end in a step. */
-  void note(Standing from, Standing to, long nowMillis) {
+  void note(CoordinatorState from, CoordinatorState to, long nowMillis) {
     for (int tier = 0; tier < to.tiers(); tier++) {
       Phase before = from.phases().get(tier);
       Phase after = to.phases().get(tier);
@@ -31,7 +31,7 @@ final class Spacing {
   }
 
   /** When tier 0 may begin its next run, or {@link Long#MAX_VALUE} until a later tier has moved. */
-  long nextCutMillis(Standing standing) {
+  long nextCutMillis(CoordinatorState standing) {
     if (standing.first().closed() == standing.last().closed()) {
       return Long.MIN_VALUE;
     }

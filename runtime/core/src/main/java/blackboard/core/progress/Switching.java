@@ -45,7 +45,7 @@ final class Switching {
   /**
    * Says whether the partitions must be asked a question before the space can pause, or stay so.
    */
-  boolean wantsAnswers(Standing standing, Report whole, Revision newest, long nowMillis) {
+  boolean wantsAnswers(CoordinatorState standing, Report whole, Revision newest, long nowMillis) {
     Phase phase = standing.first();
     if (!newest.follows(phase) || phase.revision() == 0) {
       rollCall = null;
@@ -68,8 +68,8 @@ final class Switching {
    *
    * @param answered the question that the report answers
    */
-  Optional<Standing> next(
-      Standing standing, Report whole, long answered, Revision newest, long nowMillis) {
+  Optional<CoordinatorState> next(
+      CoordinatorState standing, Report whole, long answered, Revision newest, long nowMillis) {
     Phase phase = standing.first();
     if (phase.revision() == 0) {
       return Optional.of(newest.follows(phase) ? enter(standing, newest, nowMillis) : standing);
@@ -114,13 +114,14 @@ final class Switching {
     return whole.current() && whole.loaded() >= newest.number();
   }
 
-  private Standing enter(Standing standing, Revision newest, long nowMillis) {
+  private CoordinatorState enter(CoordinatorState standing, Revision newest, long nowMillis) {
     drainMillis = FIRST_DRAIN_MILLIS;
     beginPause(nowMillis);
     return standing.withEach(each -> each.withProgram(newest.number(), newest.held()));
   }
 
-  private Optional<Standing> callOffIfDue(Standing standing, Revision newest, long nowMillis) {
+  private Optional<CoordinatorState> callOffIfDue(
+      CoordinatorState standing, Revision newest, long nowMillis) {
     boolean isOverdue =
         isFreeRunning
             && (nowMillis - pausedMillis >= drainMillis

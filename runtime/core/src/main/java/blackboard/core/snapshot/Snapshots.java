@@ -1,9 +1,9 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.ledger.EntryHeader;
-import blackboard.core.ledger.Life;
-import blackboard.core.ledger.Past;
+import blackboard.core.ledger.LifeAfterLoss;
 import blackboard.core.ledger.Regrouped;
+import blackboard.core.ledger.TierMeta;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.OldStateBudget;
@@ -72,7 +72,7 @@ public final class Snapshots {
 
   /** Notes a committed entry that moves the replica on from its live state. */
   public synchronized void passed(Store before, EntryHeader from, EntryHeader to) {
-    if (Life.of(before).step() != Life.Step.BEGUN) {
+    if (LifeAfterLoss.of(before).step() != LifeAfterLoss.Step.BEGUN) {
       // A new life begins. The lost history may have closed these versions with other rows.
       forgetAll();
       reach(to.closed());
@@ -108,7 +108,9 @@ public final class Snapshots {
 
   /** Notes that the replica has a new state without having seen how it came about. */
   public synchronized void restored(Store live, Phase phase, long firstVersion) {
-    if (!phase.isAdmitted() && phase.closed() >= firstVersion && Past.isAsRunLeftIt(live, phase)) {
+    if (!phase.isAdmitted()
+        && phase.closed() >= firstVersion
+        && TierMeta.isAsRunLeftIt(live, phase)) {
       add(phase.closed(), held.hold(live, lastPurpose), null);
     }
     reach(phase.closed());

@@ -10,8 +10,8 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParkedArrivals;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
-import blackboard.core.ledger.Past;
 import blackboard.core.ledger.Regrouped;
+import blackboard.core.ledger.TierMeta;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Regrouping;
@@ -135,16 +135,16 @@ class RegroupingTest {
   @Test
   void aStateThatWasRegroupedBetweenRunsDoesNotStandForTheRunBefore() {
     regroup(merged, 2, 5);
-    assertThat(Past.isAsRunLeftIt(context.store, before(5))).isTrue();
+    assertThat(TierMeta.isAsRunLeftIt(context.store, before(5))).isTrue();
     regroup(plain, 3, 5);
-    assertThat(Past.isAsRunLeftIt(context.store, before(5))).isFalse();
-    assertThat(Past.isAsRunLeftIt(context.store, before(6))).isTrue();
+    assertThat(TierMeta.isAsRunLeftIt(context.store, before(5))).isFalse();
+    assertThat(TierMeta.isAsRunLeftIt(context.store, before(6))).isTrue();
   }
 
   @Test
   void norDoesOneWithATupleThatWasParkedSince() {
     context.store.put(Trees.parked(plain.type(Hit.class).id()), 1, 0, 1, new byte[0]);
-    assertThat(Past.isAsRunLeftIt(context.store, before(5))).isFalse();
+    assertThat(TierMeta.isAsRunLeftIt(context.store, before(5))).isFalse();
   }
 
   private static Phase before(long run) {

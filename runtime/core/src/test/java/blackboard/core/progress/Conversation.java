@@ -12,7 +12,7 @@ final class Conversation {
 
   private final boolean inRuns;
   Coordinator coordinator;
-  Standing standing;
+  CoordinatorState standing;
   KnownProgress frontier;
   Signal.Probe probe;
   int newestRevision = 1;
@@ -24,7 +24,7 @@ final class Conversation {
 
   Conversation(boolean inRuns, int tiers) {
     this.inRuns = inRuns;
-    standing = new Standing(Collections.nCopies(tiers, Phase.first(0)), List.of());
+    standing = new CoordinatorState(Collections.nCopies(tiers, Phase.first(0)), List.of());
     failOver();
   }
 

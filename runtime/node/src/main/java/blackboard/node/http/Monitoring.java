@@ -9,7 +9,7 @@ import blackboard.client.Client;
 import blackboard.client.Stats;
 import blackboard.core.agent.Readings;
 import blackboard.node.data.SpaceFigures;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
@@ -83,12 +83,12 @@ final class Monitoring {
   }
 
   /** Whether the node's own thread answers. */
-  CompletableFuture<Response> health(Call call) {
+  CompletableFuture<Response> health(HttpCall call) {
     return ownStatus().thenApply(status -> Response.json(object("node", status.node())));
   }
 
   /** Whether the node has caught up, so that the next one can be restarted. */
-  CompletableFuture<Response> readiness(Call call) {
+  CompletableFuture<Response> readiness(HttpCall call) {
     // The reasons name spaces, files and other nodes.
     return call.grant().isPresent()
         ? readiness()
@@ -193,7 +193,7 @@ final class Monitoring {
   }
 
   /** Each node reports only the partitions that it leads, so sums over nodes count each once. */
-  CompletableFuture<Response> metrics(Call call) {
+  CompletableFuture<Response> metrics(HttpCall call) {
     CompletableFuture<Optional<Readings>> read = fromNode(readings);
     return ownDiagnosis()
         .thenCompose(node ->

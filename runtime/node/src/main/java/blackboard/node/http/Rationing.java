@@ -7,7 +7,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.ReplyRoom;
 import blackboard.client.transport.Futures;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.memory.Account;
@@ -60,7 +60,7 @@ final class Rationing {
 
   /** A request that settles a take or makes room is served however many others are open. */
   CompletableFuture<Response> serve(
-      Call call, boolean makesRoom, Function<ReplyRoom, CompletableFuture<Response>> request) {
+      HttpCall call, boolean makesRoom, Function<ReplyRoom, CompletableFuture<Response>> request) {
     long headBytes =
         OPEN_BYTES + (long) URL_COPIES * call.rawTarget().length() + call.headerBytes();
     long bytes = headBytes + call.body().length;
@@ -80,7 +80,7 @@ final class Rationing {
   }
 
   private CompletableFuture<Response> attempt(
-      Call call,
+      HttpCall call,
       Function<ReplyRoom, CompletableFuture<Response>> request,
       int pageBytes,
       boolean first) {

@@ -6,7 +6,7 @@ import blackboard.client.SpaceInfo;
 import blackboard.node.data.Documents;
 import blackboard.program.ProgramException;
 import blackboard.program.ProgramJar;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.access.Grant;
@@ -38,7 +38,7 @@ record SpaceAdmin(
     Consumer<String> log) {
   private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
 
-  CompletableFuture<Response> list(Call call) {
+  CompletableFuture<Response> list(HttpCall call) {
     return cluster
         .client()
         .map()
@@ -54,7 +54,7 @@ record SpaceAdmin(
                         .toList())));
   }
 
-  CompletableFuture<Response> deploy(Call call) {
+  CompletableFuture<Response> deploy(HttpCall call) {
     OptionalInt partitions =
         call.number("partitions", 1, ControlRequest.MAX_PARTITIONS).stream()
             .mapToInt(Math::toIntExact)
@@ -68,7 +68,7 @@ record SpaceAdmin(
         .thenCompose(jar -> revise(call, as -> as.deploy(call.path("space"), jar, options)));
   }
 
-  private static byte[] jar(Call call) {
+  private static byte[] jar(HttpCall call) {
     Optional<String> file = call.query("source");
     if (file.isEmpty()) {
       if (Arrays.mismatch(ZIP_MAGIC, call.body()) == ZIP_MAGIC.length) return call.body();
@@ -94,7 +94,7 @@ record SpaceAdmin(
     }
   }
 
-  CompletableFuture<Response> rollback(Call call) {
+  CompletableFuture<Response> rollback(HttpCall call) {
     OptionalInt revision =
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
@@ -104,11 +104,11 @@ record SpaceAdmin(
         call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey(), hides));
   }
 
-  CompletableFuture<Response> pause(Call call, boolean paused) {
+  CompletableFuture<Response> pause(HttpCall call, boolean paused) {
     return revise(call, as -> as.pauseRule(call.path("space"), call.path("rule"), paused));
   }
 
-  CompletableFuture<Response> drop(Call call) {
+  CompletableFuture<Response> drop(HttpCall call) {
     return whileWanted(
         call,
         as -> {
@@ -117,11 +117,12 @@ record SpaceAdmin(
         });
   }
 
-  private CompletableFuture<Response> revise(Call call, Function<Blackboard, SpaceInfo> change) {
+  private CompletableFuture<Response> revise(
+      HttpCall call, Function<Blackboard, SpaceInfo> change) {
     return whileWanted(call, as -> Response.json(Documents.spec(change.apply(as))));
   }
 
-  private Response asCaller(Call call, Function<Blackboard, Response> change) {
+  private Response asCaller(HttpCall call, Function<Blackboard, Response> change) {
     // The control group's own line has this node's address, and not the caller's.
     log.accept("audit: " + call.describe());
     if (call.grant().orElseThrow().equals(Grant.OWNER)) return change.apply(cluster);
@@ -132,7 +133,7 @@ record SpaceAdmin(
 
   /** Stops a change whose caller has given up, so that it cannot undo a later one. */
   private CompletableFuture<Response> whileWanted(
-      Call call, Function<Blackboard, Response> change) {
+      HttpCall call, Function<Blackboard, Response> change) {
     return CompletableFuture.supplyAsync(
         () -> {
           call.requireTimely();

@@ -12,7 +12,7 @@ import blackboard.node.data.OrderText;
 import blackboard.node.data.TupleJson;
 import blackboard.program.Schema;
 import blackboard.program.WritersLimit;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.access.Grant;
@@ -32,7 +32,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A request about one space, with what it takes to read its parameters and write its reply. */
-record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) {
+record SpaceCall(HttpCall call, AsyncSpace space, TupleJson json, Executor workers) {
   static final long MAX_WAIT_MILLIS = Timings.MAX_WAIT_MILLIS;
 
   /** Past these, JSON is read or written by a worker, so that other connections are not held up. */

@@ -7,7 +7,7 @@ import blackboard.core.health.BadLinks;
 import blackboard.core.health.Health;
 import blackboard.core.health.RunWaits;
 import blackboard.core.health.Verdict;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
@@ -45,12 +45,12 @@ final class Survey {
   }
 
   /** What this node has heard from the control group, which costs no call to another. */
-  CompletableFuture<Response> map(Call call) {
+  CompletableFuture<Response> map(HttpCall call) {
     return client.map().thenApplyAsync(Survey::describe, workers);
   }
 
   /** What every node says now. */
-  synchronized CompletableFuture<Response> cluster(Call call) {
+  synchronized CompletableFuture<Response> cluster(HttpCall call) {
     if (latest == null || (latest.isDone() && System.nanoTime() - latestNanos > SHARED_NANOS)) {
       latestNanos = System.nanoTime();
       latest = client.map().thenCompose(this::askEveryNode);

@@ -11,7 +11,7 @@ import blackboard.client.Page;
 import blackboard.node.data.Documents;
 import blackboard.node.data.LeaseJson;
 import blackboard.node.data.TupleJson;
-import blackboard.web.Call;
+import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -62,7 +62,7 @@ final class TupleVerbs {
             page.next().map(next -> Map.of("next", nextUrl(to.call(), next))).orElse(Map.of())));
   }
 
-  private static String nextUrl(Call call, String cursor) {
+  private static String nextUrl(HttpCall call, String cursor) {
     var url = new StringBuilder(call.origin()).append(call.rawPath()).append('?');
     call.parameters()
         .forEach((name, values) -> {

@@ -7,7 +7,7 @@ import blackboard.core.log.PartlyReadableDisk;
 import blackboard.core.log.Recovery;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
-import blackboard.wire.control.Standing;
+import blackboard.wire.control.MemberStanding;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -88,7 +88,7 @@ final class UnreadableFiles {
     }
     ClusterMap map = health.map();
     int node = owner.stay().node();
-    if (owner.stay().standingIn(map) != Standing.MEMBER
+    if (owner.stay().standingIn(map) != MemberStanding.MEMBER
         || map.member(node).isEmpty()
         || map.roll().isRemoved(node)) {
       return Optional.of("it is no member's, and may hold what the cluster has lost");

@@ -28,24 +28,24 @@ public record Incarnation(int node, long since, String address, List<Long> boots
         && map.member(node).filter(it -> !boots.contains(it.profile().boot())).isPresent();
   }
 
-  public Standing standingIn(ClusterMap map) {
+  public MemberStanding standingIn(ClusterMap map) {
     Optional<Member> member = map.member(node).filter(_ -> map.roll().since(node) == since);
     // Removed nodes may have gone on among themselves, so their version says nothing.
     if (map.roll().removal(node, since).filter(it -> it.atOnce() || member.isEmpty()).isPresent()) {
-      return Standing.REMOVED;
+      return MemberStanding.REMOVED;
     } else if (since > 0 && map.version() >= since && !map.hasHad(node)) {
-      return Standing.STRANGER;
+      return MemberStanding.STRANGER;
     } else if (map.version() <= mapVersion) {
-      return Standing.MEMBER;
+      return MemberStanding.MEMBER;
     } else if (member.isEmpty()) {
       // A map that has lost entries since cannot know what they gave this node to hold.
       boolean leapt =
           map.version() / ClusterMap.LEAP > Math.max(since, mapVersion) / ClusterMap.LEAP;
-      return leapt ? Standing.REMOVED : Standing.DEPARTED;
+      return leapt ? MemberStanding.REMOVED : MemberStanding.DEPARTED;
     }
     Member.Profile last = member.get().profile();
     return last.address().equals(address) || boots.contains(last.boot())
-        ? Standing.MEMBER
-        : Standing.SUPERSEDED;
+        ? MemberStanding.MEMBER
+        : MemberStanding.SUPERSEDED;
   }
 }

@@ -40,23 +40,24 @@ class IncarnationTest {
     var successor = new Incarnation(4, 12, "d", List.of(44L), 12);
 
     assertThat(without.roll().lastNode()).isEqualTo(4);
-    assertThat(List.of(without, again)).allMatch(map -> four.standingIn(map) == Standing.DEPARTED);
+    assertThat(List.of(without, again))
+        .allMatch(map -> four.standingIn(map) == MemberStanding.DEPARTED);
     assertThat(List.of(old, without, again, after(again)))
-        .allMatch(map -> successor.standingIn(map) == Standing.MEMBER);
+        .allMatch(map -> successor.standingIn(map) == MemberStanding.MEMBER);
   }
 
   @Test
   void anIdThatAnOldReleaseGaveOutTwiceStaysWithTheLaterMachine() {
     assertThat(new Incarnation(4, 0, "c", List.of(33L), 7).standingIn(old))
-        .isEqualTo(Standing.SUPERSEDED);
+        .isEqualTo(MemberStanding.SUPERSEDED);
   }
 
   @Test
   void aMemberMayChangeItsAddressOrItsDisk() {
     assertThat(new Incarnation(4, 0, "e", List.of(44L, 45L), 7).standingIn(old))
-        .isEqualTo(Standing.MEMBER);
+        .isEqualTo(MemberStanding.MEMBER);
     assertThat(new Incarnation(4, 0, "d", List.of(45L), 7).standingIn(old))
-        .isEqualTo(Standing.MEMBER);
+        .isEqualTo(MemberStanding.MEMBER);
   }
 
   @Test
@@ -65,11 +66,11 @@ class IncarnationTest {
     ClusterMap waiting = after(old, new MapDelta.Expel(4, false));
     ClusterMap atOnce = after(old, new MapDelta.Expel(4, true));
 
-    assertThat(ahead.standingIn(waiting)).isEqualTo(Standing.MEMBER);
+    assertThat(ahead.standingIn(waiting)).isEqualTo(MemberStanding.MEMBER);
     assertThat(ahead.standingIn(after(waiting, new MapDelta.RemoveMember(4))))
-        .isEqualTo(Standing.REMOVED);
-    assertThat(ahead.standingIn(atOnce)).isEqualTo(Standing.REMOVED);
+        .isEqualTo(MemberStanding.REMOVED);
+    assertThat(ahead.standingIn(atOnce)).isEqualTo(MemberStanding.REMOVED);
     assertThat(ahead.standingIn(after(atOnce, new MapDelta.PutMember(member(4, "d", 44)))))
-        .isEqualTo(Standing.MEMBER);
+        .isEqualTo(MemberStanding.MEMBER);
   }
 }

@@ -24,7 +24,7 @@ import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */
-public final class Call {
+public final class HttpCall {
   private static final int MAX_KEY_LENGTH = 255;
   private static final int UNANSWERED_PROBES = 2;
   private static final int LOOKS_PER_STALL = 10;
@@ -70,7 +70,7 @@ public final class Call {
   private final byte[] body;
   private final Caller caller;
 
-  Call(
+  HttpCall(
       HttpRequest request,
       QueryStringDecoder target,
       Map<String, String> pathValues,
@@ -131,8 +131,8 @@ public final class Call {
   }
 
   /** The same call with another query, for an API whose paths may hold a question mark. */
-  public Call withQuery(String query) {
-    return new Call(
+  public HttpCall withQuery(String query) {
+    return new HttpCall(
         request, Routes.TARGETS.build(rawPath() + "?" + query), pathValues, body, caller);
   }
 

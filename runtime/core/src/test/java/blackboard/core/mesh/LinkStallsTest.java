@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class PausesTest {
-  private final Pauses pauses = new Pauses();
+class LinkStallsTest {
+  private final LinkStalls pauses = new LinkStalls();
 
   @Test
   void aFrameThatCrossesASlowBeatIsNotHeldUp() {
@@ -19,7 +19,7 @@ class PausesTest {
   void aPauseCountsOnceAndOnlyBeyondTheRoundTrip() {
     for (int receipt = 0; receipt < 20; receipt++) {
       pauses.note(true, false, 50, 300);
-      assertThat(pauses.count()).isEqualTo(50 * receipt < 300 + Pauses.LEAST_MILLIS ? 0 : 1);
+      assertThat(pauses.count()).isEqualTo(50 * receipt < 300 + LinkStalls.LEAST_MILLIS ? 0 : 1);
     }
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
  * @param endings of the newest version that can be read, and any later ones; oldest first. A
  *     version that is known to be {@link Cuts torn} has none.
  */
-public record Standing(List<Phase> phases, List<Ending> endings) {
+public record CoordinatorState(List<Phase> phases, List<Ending> endings) {
   public Phase first() {
     return phases.getFirst();
   }
@@ -26,7 +26,7 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   }
 
   /** Notes a phase that a partition of some tier is in. That of a joint run is every tier's. */
-  public Standing hear(int tier, Phase theirs) {
+  public CoordinatorState hear(int tier, Phase theirs) {
     if (!phases.get(tier).isBehind(theirs)) {
       return this;
     }
@@ -69,9 +69,9 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   }
 
   /** A tier ends its run, with this report. */
-  Standing ending(int tier, Report report) {
+  CoordinatorState ending(int tier, Report report) {
     Phase phase = phases.get(tier);
-    Standing ended = with(tier, phase.ended());
+    CoordinatorState ended = with(tier, phase.ended());
     boolean isTorn = tier > 0 && !hasEnding(phase.version());
     return isTorn ? ended : ended.with(ending(phase.version()).plus(report));
   }
@@ -80,25 +80,25 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
     return newestUpTo(version).version() == version;
   }
 
-  Standing without(Set<Long> torn) {
-    return new Standing(
+  CoordinatorState without(Set<Long> torn) {
+    return new CoordinatorState(
         phases, endings.stream().filter(it -> !torn.contains(it.version())).toList());
   }
 
-  Standing with(int tier, Phase phase) {
+  CoordinatorState with(int tier, Phase phase) {
     var changed = new ArrayList<>(phases);
     changed.set(tier, phase);
-    return new Standing(List.copyOf(changed), endings);
+    return new CoordinatorState(List.copyOf(changed), endings);
   }
 
   /** Takes the revision and the pause from another phase, and stays in its own runs. */
-  public Standing withProgramOf(Phase other) {
+  public CoordinatorState withProgramOf(Phase other) {
     return withEach(phase ->
         phase.withProgram(other.revision(), other.paused()).withCallOffs(other.callOffs()));
   }
 
-  Standing withEach(UnaryOperator<Phase> step) {
-    return new Standing(phases.stream().map(step).toList(), endings);
+  CoordinatorState withEach(UnaryOperator<Phase> step) {
+    return new CoordinatorState(phases.stream().map(step).toList(), endings);
   }
 
   /** What is known so far of how a version ended. */
@@ -120,17 +120,17 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
     return newest;
   }
 
-  Standing with(Ending ending) {
+  CoordinatorState with(Ending ending) {
     var kept = new ArrayList<>(endings);
     long oldest = newestUpTo(last().closed() - 1).version();
     kept.removeIf(old -> old.version() < oldest || old.version() == ending.version());
     kept.add(ending);
     kept.sort((one, other) -> Long.compare(one.version(), other.version()));
-    return new Standing(phases, List.copyOf(kept));
+    return new CoordinatorState(phases, List.copyOf(kept));
   }
 
   /** Whether the step to another standing must be logged before anybody hears of it. */
-  public boolean mustLog(Standing next) {
+  public boolean mustLog(CoordinatorState next) {
     for (int tier = 0; tier < tiers(); tier++) {
       if (phases.get(tier).mustLog(next.phases.get(tier))) {
         return true;

@@ -4,7 +4,7 @@ package blackboard.core.mesh;
  * Counts how often a link has lately stopped delivering for a moment. TCP hides a lost packet, but
  * not the time that it waits before sending it again. The count is only shown to operators.
  */
-final class Pauses {
+final class LinkStalls {
   /** Linux waits at least 200 ms, of which two receipts may see a beat less. */
   static final int LEAST_MILLIS = 150;
 

@@ -22,10 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pause is a jump of the clock while the server's only worker is held. */
 @Timeout(60)
-class PausesTest {
+class ProcessFreezesTest {
   private final AtomicLong nanos = new AtomicLong();
   private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), this::clock);
-  private final CompletableFuture<Call> held = new CompletableFuture<>();
+  private final CompletableFuture<HttpCall> held = new CompletableFuture<>();
   private final CompletableFuture<Void> resumed = new CompletableFuture<>();
   private final List<String> applied = new CopyOnWriteArrayList<>();
   private WebServer server;
@@ -96,7 +96,7 @@ class PausesTest {
   void aClientThatWaitsAndThenHangsUpHasGivenUp() throws Exception {
     var hungUp = new CompletableFuture<Boolean>();
     try (var _ = send("POST /wait")) {
-      Call call = held.join();
+      HttpCall call = held.join();
       call.onAbandoned(() -> hungUp.complete(call.isGivenUp()));
       Thread.sleep(150);
       assertThat(call.isGivenUp()).isFalse();
@@ -108,7 +108,7 @@ class PausesTest {
   @Test
   void aHangUpDuringAPauseCountsBeforeItsConnectionIsRead() throws IOException {
     try (var gone = send("POST /hold")) {
-      Call call = held.join();
+      HttpCall call = held.join();
       gone.shutdownOutput();
       nanos.addAndGet(Duration.ofSeconds(3).toNanos());
 
@@ -122,7 +122,7 @@ class PausesTest {
   @Test
   void aClientThatWaitsThroughAPauseHasNotGivenUp() throws IOException {
     try (var _ = send("POST /wait")) {
-      Call call = held.join();
+      HttpCall call = held.join();
       nanos.addAndGet(Duration.ofSeconds(3).toNanos());
 
       while (call.isInDoubt()) Thread.onSpinWait();

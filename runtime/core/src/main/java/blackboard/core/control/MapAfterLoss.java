@@ -11,14 +11,14 @@ import java.util.List;
  * Takes a map past every number that lost entries can have given out. A client, or a node that is
  * down, may still know those numbers, so none of them may get a second meaning.
  */
-final class Leap {
+final class MapAfterLoss {
   private static final int NODES = 1000;
   private static final int SPACES = 1000;
 
   /** How often one name may have been dropped and used again. */
   private static final long DROPS = 10;
 
-  private Leap() {}
+  private MapAfterLoss() {}
 
   /** The map with which a leader of this term goes on. Every node takes it whole. */
   static ClusterMap from(ClusterMap known, long term) {

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A call that this node has received. It gets at most one reply. */
-final class Call implements Caller {
+final class ReceivedCall implements Caller {
   /** Smaller answers are not counted. They are bounded by the calls that they answer. */
   static final int LARGE_ANSWER_BYTES = 4 << 10;
 
@@ -78,14 +78,14 @@ final class Call implements Caller {
   private final long readNanos;
   private final Origin origin;
   private final long id;
-  private @Nullable Set<Call> unanswered;
+  private @Nullable Set<ReceivedCall> unanswered;
   private boolean replied;
   private boolean pushes;
   private boolean audited;
   private long reservedBytes;
   private volatile boolean swamped;
 
-  Call(Loop loop, Origin origin, long id) {
+  ReceivedCall(Loop loop, Origin origin, long id) {
     this.loop = loop;
     readNanos = loop.nanos();
     this.origin = origin;
@@ -93,7 +93,7 @@ final class Call implements Caller {
   }
 
   /** Admits this call, and keeps it in a set until it has had its reply. */
-  void joinUntilAnswered(Set<Call> calls) {
+  void joinUntilAnswered(Set<ReceivedCall> calls) {
     unanswered = calls;
     calls.add(this);
   }

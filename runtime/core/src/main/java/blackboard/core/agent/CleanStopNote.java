@@ -13,6 +13,6 @@ import java.util.List;
  * @param sureBootIds those under which the replicas were sure
  */
 @Since(5)
-record Pledge(int keeper, String address, long token, List<Long> sureBootIds) {
-  static final FolderNote<Pledge> NOTE = new FolderNote<>(-5, Codec.of(Pledge.class));
+record CleanStopNote(int keeper, String address, long token, List<Long> sureBootIds) {
+  static final FolderNote<CleanStopNote> NOTE = new FolderNote<>(-5, Codec.of(CleanStopNote.class));
 }

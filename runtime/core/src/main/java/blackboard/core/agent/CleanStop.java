@@ -18,13 +18,14 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * The last step of a clean stop: the node gets a token from a peer, and leaves a {@link Pledge}.
+ * The last step of a clean stop: the node gets a token from a peer, and leaves a {@link
+ * CleanStopNote}.
  *
  * <p>A pledged replica depends on that keeper even if the witness survives. Otherwise it could go
  * on with the token unspent, and a copy of the stopped folder could redeem that later. So a replica
  * is pledged only where the keeper is a better bet than the witness.
  */
-final class Pledging {
+final class CleanStop {
   private static final int MOST_ASKED = 3;
   private static final long ANSWER_MILLIS = 500;
 
@@ -36,7 +37,7 @@ final class Pledging {
   private final int self;
   private final boolean losesWitness;
 
-  Pledging(Agent agent, NodeParts parts, Lineage lineage, boolean losesWitness) {
+  CleanStop(Agent agent, NodeParts parts, Lineage lineage, boolean losesWitness) {
     this.agent = agent;
     this.parts = parts;
     this.lineage = lineage;
@@ -89,11 +90,11 @@ final class Pledging {
     // No copy of the folder may hold the token while the folder itself could still start sure.
     parts
         .storage()
-        .sync(() -> leave(new Pledge(keeper.id(), keeper.address(), token, bootIds), done));
+        .sync(() -> leave(new CleanStopNote(keeper.id(), keeper.address(), token, bootIds), done));
   }
 
-  private void leave(Pledge pledge, Runnable done) {
-    Pledge.NOTE.write(parts.storage(), pledge);
+  private void leave(CleanStopNote pledge, Runnable done) {
+    CleanStopNote.NOTE.write(parts.storage(), pledge);
     parts
         .events()
         .log(

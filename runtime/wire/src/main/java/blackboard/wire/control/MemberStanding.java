@@ -1,7 +1,7 @@
 package blackboard.wire.control;
 
 /** What a map says of a process that claims to be a node. */
-public enum Standing {
+public enum MemberStanding {
   /** It is that member, or the map is too old to say otherwise. */
   MEMBER,
   /** It was drained or forgotten, so the cluster needs nothing that it holds. */

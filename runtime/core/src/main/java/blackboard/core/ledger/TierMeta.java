@@ -23,7 +23,7 @@ import java.util.List;
  * @param laterTiers the phases of the tiers after the first; empty but at the coordinator
  * @param endings likewise
  */
-public record Past(
+public record TierMeta(
     long parkedBefore,
     boolean joint,
     Balance crossing,
@@ -43,13 +43,13 @@ public record Past(
     }
   }
 
-  private static final Codec<Past> CODEC = Codec.of(Past.class);
+  private static final Codec<TierMeta> CODEC = Codec.of(TierMeta.class);
   private static final long ROW = 1;
 
-  static Past of(Store store) {
+  static TierMeta of(Store store) {
     byte[] bytes = store.get(Trees.META, 0, 0, ROW);
     return bytes == null
-        ? new Past(
+        ? new TierMeta(
             0, false, Balance.ZERO, Balance.ZERO, Report.NO_STAGE, List.of(), List.of(), List.of())
         : CODEC.decode(bytes);
   }

@@ -12,7 +12,7 @@ import blackboard.wire.codec.Codec;
  * @param era the newest of its group's eras that this partition has taken account of
  * @param start the phase in which the life began; until then, this partition's bid for it
  */
-public record Life(long number, long era, Step step, Phase start) {
+public record LifeAfterLoss(long number, long era, Step step, Phase start) {
   /** How far a partition has come into its life. */
   public enum Step {
     /** It has gone back, and must find a number that its lost history has not used. */
@@ -22,10 +22,10 @@ public record Life(long number, long era, Step step, Phase start) {
     BEGUN
   }
 
-  private static final Codec<Life> CODEC = Codec.of(Life.class);
-  private static final Life FIRST = new Life(0, 0, Step.BEGUN, Phase.first(0));
+  private static final Codec<LifeAfterLoss> CODEC = Codec.of(LifeAfterLoss.class);
+  private static final LifeAfterLoss FIRST = new LifeAfterLoss(0, 0, Step.BEGUN, Phase.first(0));
 
-  public static Life of(Store store) {
+  public static LifeAfterLoss of(Store store) {
     byte[] bytes = store.get(Trees.META, Trees.META_LIFE, 0, 0);
     return bytes == null ? FIRST : CODEC.decode(bytes);
   }

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * The times for which this process has stood still, as under SIGSTOP or in a frozen container. A
  * caller that gave up meanwhile may have sent no hang-up, if its machine died or it has a proxy.
  */
-final class Pauses {
+final class ProcessFreezes {
   /** Someone must call {@link #beat} this often. */
   static final long BEAT_MILLIS = 200;
 
@@ -27,7 +27,7 @@ final class Pauses {
   private final ArrayDeque<Pause> latest = new ArrayDeque<>();
   private long beatNanos;
 
-  Pauses(LongSupplier clock) {
+  ProcessFreezes(LongSupplier clock) {
     this.clock = clock;
     beatNanos = clock.getAsLong();
   }

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * begins again.
  */
 @Internal
-public final class Upgrade {
+public final class Deployer {
   /**
    * What the caller asks for.
    *
@@ -100,10 +100,10 @@ public final class Upgrade {
 
   private volatile boolean overtaken;
 
-  /** Whether another upgrade, from the program that runs, has taken the place of this one. */
+  /** Whether another deploy, from the program that runs, has taken the place of this one. */
   private volatile boolean hasGoneBack;
 
-  private Upgrade(
+  private Deployer(
       Client client,
       SpaceSpec old,
       byte[] jar,
@@ -170,16 +170,16 @@ public final class Upgrade {
       Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     // After an accepted loss, the caller may have the only copy of the present jar.
     return (nameOf(jar).equals(old.program()) ? client.define(old, jar) : client.download(old))
-        .thenApply(present -> new Upgrade(client, old, jar, next, present, terms))
+        .thenApply(present -> new Deployer(client, old, jar, next, present, terms))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID)
-                ? completedFuture(new Upgrade(client, old, jar, next, null, terms))
+                ? completedFuture(new Deployer(client, old, jar, next, null, terms))
                 : failedFuture(failure))
-        .thenCompose(upgrade ->
-            upgrade
+        .thenCompose(deployer ->
+            deployer
                 .dataVersion()
-                .thenCompose(upgrade::compareWithPresent)
-                .thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+                .thenCompose(deployer::compareWithPresent)
+                .thenCompose(_ -> deployer.attempt(MOST_ATTEMPTS)));
   }
 
   /** If the present program does not load, its partitions remember. None has one at level 4. */
@@ -229,7 +229,7 @@ public final class Upgrade {
                 if (now == null || (now.revision() == revision && !overtaken))
                   return failedFuture(failure);
                 if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed(old.name());
-                return new Upgrade(client, now, jar, next, present, terms)
+                return new Deployer(client, now, jar, next, present, terms)
                     .attempt(attemptsLeft - 1);
               });
         });
@@ -298,7 +298,7 @@ public final class Upgrade {
             client
                 .define(old, earlier)
                 .thenCompose(schema ->
-                    new Upgrade(
+                    new Deployer(
                             client,
                             old,
                             earlier,
