@@ -75,7 +75,7 @@ class FormatsTest {
         new ReleasedShapes(level, Files.readAllLines(FOLDER.resolve(LISTS_BY_LEVEL.get(level))));
     assertThat(released.differencesFrom(encodedTypes()))
         .as(
-            "Never edit a released record. Add a case, marked @Since(7); see docs/internals/formats.md")
+            "Never change a released field. Add a field or a case, marked @Since(7); see docs/internals/formats.md")
         .isEmpty();
   }
 

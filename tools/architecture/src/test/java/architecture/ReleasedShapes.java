@@ -92,11 +92,11 @@ final class ReleasedShapes {
         : shape.parts().stream().flatMap(it -> casesOf(it).stream()).distinct().toList();
   }
 
-  /** Only a {@link Grown} record's codec leaves marked fields out, and only those at its end. */
+  /** The codec leaves marked fields out only at a record's end. */
   static RecordComponent[] releasedFields(Class<?> record, int level) {
     RecordComponent[] fields = record.getRecordComponents();
     int count = fields.length;
-    while (Grown.class.isAssignableFrom(record) && isLater(fields[count - 1], level)) {
+    while (count > 0 && isLater(fields[count - 1], level)) {
       count--;
     }
     return Arrays.copyOf(fields, count);

@@ -81,7 +81,7 @@ public abstract class Codec<T> {
 
   /** Whether {@link #of} writes this record's integers at their full width. */
   public static boolean isFixedWidth(Class<?> record) {
-    for (var component : record.getRecordComponents()) {
+    for (var component : LaterFields.released(record)) {
       if (component.getType().isArray()) {
         return true;
       }

@@ -5,7 +5,7 @@ package blackboard.wire.codec;
  * only if the released fields say so, so a value without them has its release's bytes. The record
  * must also have a public constructor that takes only the released fields.
  *
- * <p>It is for a record that so many others hold that it cannot be replaced by a new case.
+ * <p>Only the fields from before level 7 are written in this way. Any record can gain later ones.
  */
 public interface Grown {
   /** Whether the marked fields follow. It may look only at the released ones. */

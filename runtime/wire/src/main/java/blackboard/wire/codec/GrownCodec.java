@@ -2,41 +2,33 @@ package blackboard.wire.codec;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The codec of a {@link Grown} record. Such records are large and rare, so it uses reflection. */
 final class GrownCodec extends Codec<Object> {
-  private final List<RecordComponent> fields;
+  private final RecordShape shape;
   private final List<Codec<Object>> codecs;
-  private final Constructor<?> released;
-  private final Constructor<?> whole;
+  private final Constructor<?> ofFirstFields;
+  private final int releasedCount;
+  private final @Nullable LaterFields later;
 
   GrownCodec(Class<?> type) {
     if (isFixedWidth(type)) {
       throw new IllegalArgumentException(type + " holds an array, so it cannot grow");
     }
-    fields = List.of(type.getRecordComponents());
-    if (fields.stream()
-            .filter(it -> it.isAnnotationPresent(Since.class))
-            .map(it -> it.getAnnotation(Since.class).value())
-            .distinct()
-            .count()
-        > 1) {
-      // It has only two shapes, so the later level's fields would be written at the earlier one.
-      throw new IllegalArgumentException(type + " can grow at only one level");
-    }
-    codecs = fields.stream().map(field -> Codecs.part(field.getGenericType())).toList();
-    whole = constructor(type, fields);
-    released =
-        constructor(
-            type, fields.stream().takeWhile(it -> !it.isAnnotationPresent(Since.class)).toList());
-  }
-
-  private static Constructor<?> constructor(Class<?> type, List<RecordComponent> fields) {
+    shape = RecordShape.of(type);
+    codecs = shape.types().stream().map(Codecs::part).toList();
+    releasedCount = LaterFields.released(type).size();
+    later = LaterFields.of(type).orElse(null);
     try {
-      return type.getConstructor(
-          fields.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+      ofFirstFields =
+          type.getConstructor(
+              Arrays.stream(type.getRecordComponents())
+                  .takeWhile(it -> !it.isAnnotationPresent(Since.class))
+                  .map(RecordComponent::getType)
+                  .toArray(Class<?>[]::new));
     } catch (NoSuchMethodException e) {
       throw new IllegalArgumentException(type + " lacks a public constructor", e);
     }
@@ -44,29 +36,45 @@ final class GrownCodec extends Codec<Object> {
 
   @Override
   public void write(Object value, Output out) {
-    int count = (((Grown) value).hasLaterFields() ? whole : released).getParameterCount();
-    try {
-      for (int i = 0; i < count; i++) {
-        codecs.get(i).write(fields.get(i).getAccessor().invoke(value), out);
-      }
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("a record's accessor failed", e);
+    int count = releasedCount;
+    for (int i = releasedCount; later != null && i < codecs.size(); i++) {
+      count = later.countWith(count, i, field(value, i));
+    }
+    for (int i = 0; i < count; i++) {
+      if (later != null && i == later.markedField()) later.writeMark(count, out);
+      if (!isLeftOut(value, i)) codecs.get(i).write(field(value, i), out);
     }
   }
 
   @Override
   public Object read(Input in) {
-    List<Object> values = new ArrayList<>();
-    Object first = readUpTo(released, values, in);
-    return ((Grown) first).hasLaterFields() ? readUpTo(whole, values, in) : first;
+    var values = new Object[codecs.size()];
+    int firstCount = ofFirstFields.getParameterCount();
+    int count = releasedCount;
+    for (int i = 0; i < firstCount; i++) {
+      if (later != null && i == later.markedField()) count = later.readMark(in);
+      values[i] = codecs.get(i).read(in);
+    }
+    Object first = make(ofFirstFields, Arrays.copyOf(values, firstCount));
+    for (int i = firstCount; i < values.length; i++) {
+      values[i] = i < count && !isLeftOut(first, i) ? codecs.get(i).read(in) : field(first, i);
+    }
+    return make(shape.constructor(), values);
   }
 
-  private Object readUpTo(Constructor<?> constructor, List<Object> values, Input in) {
-    while (values.size() < constructor.getParameterCount()) {
-      values.add(codecs.get(values.size()).read(in));
-    }
+  private boolean isLeftOut(Object value, int field) {
+    return field >= ofFirstFields.getParameterCount()
+        && field < releasedCount
+        && !((Grown) value).hasLaterFields();
+  }
+
+  private Object field(Object value, int field) {
+    return shape.get((Record) value, field, IllegalStateException::new);
+  }
+
+  private static Object make(Constructor<?> constructor, Object[] values) {
     try {
-      return constructor.newInstance(values.toArray());
+      return constructor.newInstance(values);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("a record's constructor failed", e);
     }

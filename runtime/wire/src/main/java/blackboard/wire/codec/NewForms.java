@@ -5,11 +5,11 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Lets a test see each record or constant that is written and needs a {@link Since level}. Only the
+ * Lets a test see each record, field or constant that is written and needs a {@link Since level}. Only the
  * codec sees them all, since many end up inside the opaque bytes of another message.
  */
 public final class NewForms {
-  /** Hears of the class, or of the constant's field, on the thread that writes it. */
+  /** Hears of the class, the component or the constant's field, on the thread that writes it. */
   public static final ScopedValue<Consumer<AnnotatedElement>> WITNESS = ScopedValue.newInstance();
 
   private NewForms() {}
@@ -35,6 +35,13 @@ public final class NewForms {
         return codec.read(in);
       }
     };
+  }
+
+  /** Notes that a later field is written, since it is not at its default. */
+  static void written(AnnotatedElement field) {
+    if (WITNESS.isBound() && needsLevel(field)) {
+      WITNESS.get().accept(field);
+    }
   }
 
   private static void report(Class<?> type, Object value) {

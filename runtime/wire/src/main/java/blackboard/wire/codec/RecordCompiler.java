@@ -17,6 +17,7 @@ import blackboard.api.Packed;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -36,21 +37,27 @@ final class RecordCompiler {
   private static final ClassDesc SELF = ClassDesc.of("blackboard.wire.codec.RecordCodec");
   private static final ClassDesc COMPILER = describe(RecordCompiler.class);
   private static final ClassDesc CODEC = describe(Codec.class);
+  private static final ClassDesc LATER = describe(LaterFields.class);
   private static final ClassDesc INPUT = describe(Input.class);
   private static final ClassDesc OUTPUT = describe(Output.class);
   private static final ClassDesc FAILURE = describe(RuntimeException.class);
   private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, CD_Object, OUTPUT);
   private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, INPUT);
 
+  /** The local variable that says how many fields are written, in a record with later ones. */
+  private static final int COUNT = 3;
+
   private final Class<?> record;
   private final RecordComponent[] fields;
   private final boolean fixedWidth;
+  private final @Nullable LaterFields later;
   private final List<Object> constants = new ArrayList<>();
 
   private RecordCompiler(Class<?> record, boolean fixedWidth) {
     this.record = record;
     this.fields = record.getRecordComponents();
     this.fixedWidth = fixedWidth;
+    this.later = LaterFields.of(record).orElse(null);
   }
 
   @SuppressWarnings("unchecked") // The generated class extends the raw Codec.
@@ -102,32 +109,64 @@ final class RecordCompiler {
     if (exact) {
       code.aload(2).invokevirtual(OUTPUT, "beginExact", MTD_void);
     }
+    if (later != null) {
+      countFields(code, getters, later);
+    }
     for (int i = 0; i < fields.length; i++) {
-      Class<?> type = fields[i].getType();
-      if (isDirect(type)) {
-        code.aload(2);
+      RecordComponent field = fields[i];
+      MethodHandle getter = getters[i];
+      if (later != null && i == later.markedField()) {
+        load(code, later);
+        code.iload(COUNT).aload(2);
+        code.invokevirtual(LATER, "writeMark", MethodTypeDesc.of(CD_void, CD_int, OUTPUT));
+      }
+      if (later != null && i >= later.first()) {
+        code.iload(COUNT).loadConstant(i);
+        code.ifThen(Opcode.IF_ICMPGT, counted -> writeField(counted, field, getter));
       } else {
-        load(code, codecOf(fields[i]));
+        writeField(code, field, getter);
       }
-      load(code, getters[i]);
-      invoke(code.aload(1), getters[i]);
-      if (isDirect(type)) {
-        code.invokevirtual(OUTPUT, method(type), MethodTypeDesc.of(CD_void, describe(type)));
-        continue;
-      }
-      if (type.isPrimitive()) {
-        var box = describe(boxOf(type));
-        code.invokestatic(box, "valueOf", MethodTypeDesc.of(box, describe(type)));
-      } else {
-        code.ldc(nameOf(fields[i]))
-            .invokestatic(COMPILER, "present", MethodTypeDesc.of(CD_Object, CD_Object, CD_String));
-      }
-      code.aload(2).invokevirtual(CODEC, "write", WRITE);
     }
     if (exact) {
       code.aload(2).invokevirtual(OUTPUT, "endExact", MTD_void);
     }
     code.return_();
+  }
+
+  private void countFields(CodeBuilder code, MethodHandle[] getters, LaterFields later) {
+    code.loadConstant(later.first()).istore(COUNT);
+    for (int i = later.first(); i < fields.length; i++) {
+      load(code, later);
+      loadBoxed(code.iload(COUNT).loadConstant(i), fields[i], getters[i]);
+      code.invokevirtual(LATER, "countWith", MethodTypeDesc.of(CD_int, CD_int, CD_int, CD_Object));
+      code.istore(COUNT);
+    }
+  }
+
+  private void writeField(CodeBuilder code, RecordComponent field, MethodHandle getter) {
+    Class<?> type = field.getType();
+    if (isDirect(type)) {
+      load(code.aload(2), getter);
+      invoke(code.aload(1), getter);
+      code.invokevirtual(OUTPUT, method(type), MethodTypeDesc.of(CD_void, describe(type)));
+    } else {
+      load(code, codecOf(field));
+      loadBoxed(code, field, getter);
+      code.aload(2).invokevirtual(CODEC, "write", WRITE);
+    }
+  }
+
+  private void loadBoxed(CodeBuilder code, RecordComponent field, MethodHandle getter) {
+    Class<?> type = field.getType();
+    load(code, getter);
+    invoke(code.aload(1), getter);
+    if (type.isPrimitive()) {
+      var box = describe(boxOf(type));
+      code.invokestatic(box, "valueOf", MethodTypeDesc.of(box, describe(type)));
+    } else {
+      code.ldc(nameOf(field))
+          .invokestatic(COMPILER, "present", MethodTypeDesc.of(CD_Object, CD_Object, CD_String));
+    }
   }
 
   private void read(CodeBuilder code, MethodHandle constructor, int required, boolean skipRest) {
@@ -137,7 +176,18 @@ final class RecordCompiler {
     load(code, constructor);
     for (int i = 0; i < fields.length; i++) {
       RecordComponent field = fields[i];
-      if (i < required) {
+      if (later != null && i == later.markedField()) {
+        load(code, later);
+        code.aload(1).invokevirtual(LATER, "readMark", MethodTypeDesc.of(CD_int, INPUT));
+        code.istore(COUNT);
+      }
+      if (later != null && i >= later.first()) {
+        code.iload(COUNT).loadConstant(i);
+        code.ifThenElse(
+            Opcode.IF_ICMPGT,
+            counted -> readField(counted, field),
+            absent -> loadDefault(absent, field));
+      } else if (i < required) {
         readField(code, field);
       } else {
         code.aload(1)
@@ -246,6 +296,8 @@ final class RecordCompiler {
   private static ClassDesc typeOf(Object constant) {
     if (constant instanceof MethodHandle) {
       return CD_MethodHandle;
+    } else if (constant instanceof LaterFields) {
+      return LATER;
     }
     return constant instanceof Codec ? CODEC : CD_Object;
   }
