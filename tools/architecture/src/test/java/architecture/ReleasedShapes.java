@@ -1,7 +1,6 @@
 package architecture;
 
 import blackboard.wire.codec.Codec;
-import blackboard.wire.codec.Grown;
 import blackboard.wire.codec.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Lets a test see each record, field or constant that is written and needs a {@link Since level}. Only the
- * codec sees them all, since many end up inside the opaque bytes of another message.
+ * Lets a test see each record, field or constant that is written and needs a {@link Since level}.
+ * Only the codec sees them all, since many end up inside the opaque bytes of another message.
  */
 public final class NewForms {
   /** Hears of the class, the component or the constant's field, on the thread that writes it. */

@@ -39,7 +39,9 @@ class LaterFieldsTest {
     var message = new Message(List.of(outer), new Wide(LIKE_A_MARK, new byte[128], false), 3);
     var released =
         new OldMessage(
-            List.of(new OldOuter(new OldInner(64), "a")), new OldWide(LIKE_A_MARK, new byte[128]), 3);
+            List.of(new OldOuter(new OldInner(64), "a")),
+            new OldWide(LIKE_A_MARK, new byte[128]),
+            3);
 
     byte[] bytes = Codec.of(OldMessage.class).encode(released);
 
