@@ -87,7 +87,7 @@ final class LaterFields {
           : recordsBeforeInteger(inner.getFirst()).stream().map(it -> it + 1).findFirst();
     }
     boolean isVariable =
-        type == int.class || type == long.class
+        (type == int.class || type == long.class)
             ? !Codec.isFixedWidth(field.getDeclaringRecord())
             : COUNTED.contains(type)
                 || type.isEnum()
