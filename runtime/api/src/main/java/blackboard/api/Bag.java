@@ -1,5 +1,6 @@
 package blackboard.api;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -45,6 +46,15 @@ public interface Bag<K, B> {
    * @param advice tells the operator what to do instead
    */
   Bag<K, B> neverDiscard(String advice);
+
+  /**
+   * Keeps some tuples for rules to emit. A client's write of one is refused, whatever its role, and
+   * so is a lease's completion that has one among its outputs.
+   *
+   * @param test asked before each write, so it must be as quick as the record's constructor
+   * @param advice tells the client what to do instead
+   */
+  Bag<K, B> refuseWrites(Predicate<B> test, String advice);
 
   /** Removes each tuple that is still here after this long. */
   Bag<K, B> expireAfter(Duration age);

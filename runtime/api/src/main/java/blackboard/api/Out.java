@@ -19,6 +19,14 @@ public interface Out {
   boolean joint();
 
   /**
+   * Whether this task consumes a tuple at its trigger's key that was parked and has been retried.
+   * Such a task runs late, so the tables may have moved on since that tuple's turn.
+   */
+  default boolean retried() {
+    return false;
+  }
+
+  /**
    * Working memory until the task ends: an array of {@link #scratchLength} elements, all of one
    * value. It is cheaper than a new one, since it comes from the processor's cache and leaves no
    * garbage.

@@ -68,6 +68,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private boolean inOrder;
   private boolean leasedInOrder;
   private @Nullable String discardAdvice;
+  private @Nullable WriteRefusal writeRefusal;
   private @Nullable Retries retries;
   private @Nullable AddedFields lacked;
   private @Nullable LackedParts lackedParts;
@@ -413,6 +414,10 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
         .map(advice -> "the program forbids discarding a failed %s: %s".formatted(name, advice));
   }
 
+  public @Nullable WriteRefusal writeRefusal() {
+    return writeRefusal;
+  }
+
   public Optional<String> whyNoLease() {
     return bag && merge == null
         ? Optional.empty()
@@ -440,6 +445,18 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
         bag && discardAdvice == null,
         name + " can have one neverDiscard(), and only if it is a bag");
     discardAdvice = Objects.requireNonNull(advice);
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> refuseWrites(Predicate<Object> test, String advice) {
+    owner.require(
+        bag && writeRefusal == null,
+        name + " can have one refuseWrites(), and only if it is a bag");
+    writeRefusal =
+        new WriteRefusal(
+            Objects.requireNonNull(test),
+            "the program forbids writing this %s: %s".formatted(name, advice));
     return this;
   }
 

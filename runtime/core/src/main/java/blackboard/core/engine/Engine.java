@@ -250,6 +250,11 @@ public final class Engine {
     matcher.returned(spot.type(), spot.high(), spot.low(), row);
   }
 
+  /** Tells the engine that the tuple at a row is being retried. */
+  public void retried(Spot spot, long row) {
+    matcher.retried.add(spot, row);
+  }
+
   /** Tells the engine that a task at a key is no longer parked, which may free those behind it. */
   public void unparked(Spot spot) {
     TypePlan.Role role = plan.role(spot.type());

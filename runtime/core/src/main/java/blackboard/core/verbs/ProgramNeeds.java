@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import blackboard.program.WriteRefusal;
+import java.util.List;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -10,7 +12,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
- * The changes that a program keeps for the role {@code admin}. A node judges a call by its kind as
+ * The changes that a program keeps for the role {@code admin}, or for its own rules. A node judges a call by its kind as
  * it reads it, but only the partition's leader knows the program that the call meets.
  */
 final class ProgramNeeds {
@@ -22,6 +24,35 @@ final class ProgramNeeds {
         || (change instanceof Request.Unpark unpark
             && unpark.dropsAnyway()
             && objection.apply(Search.storedType(schema, unpark.type()).id()).isPresent());
+  }
+
+  /** Why no client may make this change, if so. */
+  static Optional<String> refusal(Request.Change change, Schema schema) {
+    return switch (change) {
+      case Request.Write it -> refusal(it.tuples(), schema);
+      case Request.Append it -> refusal(it.tuples(), schema);
+      case Request.Complete it ->
+          refusal(
+              it.completions().stream().flatMap(each -> each.outputs().stream()).toList(), schema);
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<String> refusal(List<Tuple> tuples, Schema schema) {
+    for (Tuple tuple : tuples) {
+      TupleType type = schema.type(tuple.type());
+      WriteRefusal refusal = type == null ? null : type.writeRefusal();
+      if (type != null && refusal != null && refuses(refusal, type, tuple)) {
+        return Optional.of(refusal.message());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A test that fails lets nothing through. */
+  private static boolean refuses(WriteRefusal refusal, TupleType type, Tuple tuple) {
+    return UserCode.orElse(
+        () -> refusal.test().test(type.codec().decode(tuple.bytes())), _ -> true);
   }
 
   private static boolean allows(WritersLimit limit, Request.Change change, Schema schema) {

@@ -121,6 +121,7 @@ record UnparkVerb(
         type.merge() == null
             ? row
             : UserCode.orElse(() -> type.rowOf(type.codec().decode(bytes)), _ -> row);
+    engine.retried(spot, home);
     if (home == row) {
       context.store.remove(Trees.parked(type.id()), spot.high(), spot.low(), row);
       editor.returned(engine, spot, row);

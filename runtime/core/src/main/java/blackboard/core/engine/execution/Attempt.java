@@ -1,5 +1,6 @@
 package blackboard.core.engine.execution;
 
+import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.core.engine.matching.Crowds;
@@ -78,6 +79,7 @@ final class Attempt implements Out {
   private final Context context;
   private final TypePlan plan;
   private final Throttle throttle;
+  private final RetryMarks retries;
   private final List<TableAccess> tables = new ArrayList<>(0);
   private int tableCount;
   private @Nullable Round round;
@@ -86,7 +88,8 @@ final class Attempt implements Out {
   private boolean keepsRowsDecoded;
 
   @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
-  Attempt(Context context, TypePlan plan, Throttle throttle, Crowds crowds, Output buffer) {
+  Attempt(Context context, TypePlan plan, Throttle throttle, Crowds crowds, RetryMarks retries, Output buffer) {
+    this.retries = retries;
     this.crowds = crowds;
     this.throttle = throttle;
     this.plan = plan;
@@ -252,5 +255,15 @@ final class Attempt implements Out {
   @Override
   public long run() {
     return run;
+  }
+
+  @Override
+  public boolean retried() {
+    return !retries.isEmpty()
+        && ((task.unstored == null && retries.has(task.type(), task.high, task.low, task.row))
+            || taken.stream()
+                .map(Placed::parcel)
+                .filter(it -> it.high() == task.high && it.low() == task.low)
+                .anyMatch(it -> retries.has(it.type(), it.high(), it.low(), it.row())));
   }
 }

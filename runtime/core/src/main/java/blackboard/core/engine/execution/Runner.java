@@ -255,7 +255,7 @@ public final class Runner {
 
   private Attempt attempt() {
     if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, plan, throttle, crowds, buffer);
+      batchsAttempt = new Attempt(context, plan, throttle, crowds, matcher.retried, buffer);
     }
     return batchsAttempt;
   }

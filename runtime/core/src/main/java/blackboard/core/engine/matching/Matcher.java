@@ -1,5 +1,6 @@
 package blackboard.core.engine.matching;
 
+import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.reservations.Reservations;
@@ -62,6 +63,7 @@ public final class Matcher {
   private final GrowthAllowance room;
   public final PausedTriggers paused;
   public final OwedMerges owed;
+  public final RetryMarks retried;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
   private final List<Task> fresh = new ArrayList<>();
@@ -104,6 +106,7 @@ public final class Matcher {
     this.handovers = handovers;
     this.audience = audience;
     owed = new OwedMerges(context, room.rewriteBytes());
+    retried = new RetryMarks(context);
     paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       // A paused rule gets no tasks, but its timers must start.
@@ -262,6 +265,7 @@ public final class Matcher {
       Vacancies.forget(store, type, high, low, row);
     }
     if (Tuples.remove(store, type, high, low, row)) {
+      retried.remove(type, high, low, row);
       changed(type, high, low);
       freeThoseBehind(role, high, low);
     }

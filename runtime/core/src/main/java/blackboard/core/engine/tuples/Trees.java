@@ -96,6 +96,9 @@ public final class Trees {
   /** Also in {@link #META}, from level 6 on, at (this, date, row): a regrouped tuple's key. */
   public static final long META_BY_ARRIVAL = 148;
 
+  /** Also in {@link #META}, at (this, a hash of its spot, its row): a tuple has been retried. */
+  public static final long META_RETRIED = 200;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

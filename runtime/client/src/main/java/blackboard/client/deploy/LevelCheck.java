@@ -1,0 +1,35 @@
+package blackboard.client.deploy;
+
+import blackboard.api.Bag;
+import blackboard.api.Out;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Internal;
+import blackboard.program.ProgramJar;
+import blackboard.wire.FormatChange;
+import blackboard.wire.FormatLevel;
+import java.util.List;
+
+/** Refuses the programs that the release of the cluster's level could not load. */
+@Internal
+public final class LevelCheck {
+  private record NewMethod(Class<?> owner, String name, FormatChange change) {}
+
+  private static final List<NewMethod> NEW_METHODS =
+      List.of(
+          new NewMethod(Bag.class, "refuseWrites", FormatChange.REFUSED_WRITES),
+          new NewMethod(Out.class, "retried", FormatChange.RETRY_MARKS));
+
+  private LevelCheck() {}
+
+  public static void require(FormatLevel level, byte[] jar) {
+    for (NewMethod method : NEW_METHODS) {
+      if (!level.has(method.change) && ProgramJar.calls(jar, method.owner, method.name)) {
+        throw new Refused(
+            Reason.INVALID,
+            "the program uses %s(), which the last release lacks; run 'blackboard cluster finalize' first"
+                .formatted(method.name));
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package blackboard.sim;
+
+import blackboard.client.Match;
+import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.deploy.LevelCheck;
+import blackboard.program.ProgramJar;
+import blackboard.wire.FormatLevel;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A program can keep tuples from clients, and a task can tell that it has been retried. */
+class GuardedBagsTest {
+  record Request(long id, long amount) {}
+
+  record Payment(long id, long amount) {}
+
+  record Till(long id) {}
+
+  record Paid(long id, long amount, boolean retried) {}
+
+  record Office(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.hashed(Long.class);
+      var payments =
+          rules
+              .bag(Payment.class, ids, Payment::id)
+              .refuseWrites(it -> it.amount > 100, "write a Request");
+      var tills = rules.table(Till.class, ids, Till::id);
+      var paid = rules.bag(Paid.class, ids, Paid::id);
+      rules
+          .rule("grant", rules.bag(Request.class, ids, Request::id))
+          .fire((it, out) -> out.emit(payments, new Payment(it.id, it.amount)));
+      rules
+          .rule("pay", payments)
+          .with(tills.slot())
+          .fire((it, till, out) ->
+              out.emit(paid, new Paid(till.get().id, it.amount, out.retried())));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyRulesMayMakeARefusedTuple(boolean inRuns) {
+    var script = new Script(3, 2, new Office(inRuns));
+    script.await(script.space.write(new Till(1)));
+    script.finish();
+
+    var both = script.space.write(List.of(new Payment(1, 7), new Payment(1, 500)));
+    assertThat(Depot.failureOf(script, both))
+        .isInstanceOf(Refused.class)
+        .hasMessageContaining("write a Request");
+    script.await(script.space.write(List.of(new Payment(1, 8), new Request(1, 600))));
+    script.finish();
+
+    assertThat(script.readAll(Paid.class))
+        .containsExactlyInAnyOrder(new Paid(1, 8, false), new Paid(1, 600, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyARetriedTaskIsToldSo(boolean inRuns) {
+    var script = new Script(3, 1, new Office(inRuns));
+    script.await(script.space.write(new Payment(1, 1)));
+    script.finish();
+    script.await(script.space.write(List.of(new Till(1), new Till(2))));
+    script.finish();
+
+    var retry = script.space.unpark(Optional.empty(), false);
+    script.await(script.space.write(new Payment(1, 2)));
+    script.await(retry);
+    script.await(script.space.write(List.of(new Payment(1, 3), new Payment(2, 4))));
+    script.finish();
+
+    assertThat(script.readAll(Paid.class))
+        .containsExactlyInAnyOrder(
+            new Paid(1, 1, true),
+            new Paid(1, 2, false),
+            new Paid(1, 3, false),
+            new Paid(2, 4, false));
+  }
+
+  /** It waits, after its retry, for a row that comes only once its leader has gone. */
+  record Patient() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var tills = rules.table(Till.class, ids, Till::id);
+      var paid = rules.bag(Paid.class, ids, Paid::id);
+      rules
+          .rule("pay", rules.bag(Payment.class, ids, Payment::id))
+          .with(tills.slot())
+          .with(rules.bag(Request.class, ids, Request::id).take(Payment::id))
+          .fire((it, till, _, out) ->
+              out.emit(paid, new Paid(till.get().id, it.amount, out.retried())));
+    }
+  }
+
+  @Test
+  void aNewLeaderKnowsOfTheRetry() {
+    var script = new Script(3, 1, new Patient());
+    script.await(script.space.write(List.of(new Payment(1, 1), new Request(1, 0))));
+    script.finish();
+    script.await(script.space.take(Match.of(Request.class), 1, Duration.ZERO));
+    assertThat(script.await(script.space.unpark(Optional.empty(), false))).isOne();
+
+    var _ = script.isolate(script.leader(script.partition(0)));
+    script.await(script.space.write(List.of(new Till(1), new Request(1, 0))));
+    script.finish();
+
+    assertThat(script.readAll(Paid.class)).containsExactly(new Paid(1, 1, true));
+  }
+
+  public static final class Guarded implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Till.class, rules.hashed(Long.class), Till::id).refuseWrites(_ -> true, "do not");
+    }
+  }
+
+  @Test
+  void suchAProgramWaitsForTheUpgradeToBeFinalized() {
+    byte[] jar = ProgramJar.of(Guarded.class);
+
+    assertThatThrownBy(() -> LevelCheck.require(FormatLevel.FLOOR, jar))
+        .hasMessageContainingAll("refuseWrites", "cluster finalize");
+    LevelCheck.require(FormatLevel.NEWEST, jar);
+  }
+}
