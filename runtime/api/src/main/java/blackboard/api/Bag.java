@@ -1,11 +1,11 @@
 package blackboard.api;
 
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** A multiset of tuples {@code B}, placed by key {@code K}. */

@@ -1,16 +1,16 @@
 package blackboard.sim;
 
-import blackboard.client.Match;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
 import blackboard.client.deploy.LevelCheck;
 import blackboard.program.ProgramJar;
 import blackboard.wire.FormatLevel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -44,8 +44,8 @@ class GuardedBagsTest {
       rules
           .rule("pay", payments)
           .with(tills.slot())
-          .fire((it, till, out) ->
-              out.emit(paid, new Paid(till.get().id, it.amount, out.retried())));
+          .fire(
+              (it, till, out) -> out.emit(paid, new Paid(till.get().id, it.amount, out.retried())));
     }
   }
 

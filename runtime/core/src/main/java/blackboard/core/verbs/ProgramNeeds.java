@@ -1,19 +1,20 @@
 package blackboard.core.verbs;
 
-import blackboard.program.WriteRefusal;
-import java.util.List;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.program.WriteRefusal;
 import blackboard.program.WritersLimit;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
- * The changes that a program keeps for the role {@code admin}, or for its own rules. A node judges a call by its kind as
- * it reads it, but only the partition's leader knows the program that the call meets.
+ * The changes that a program keeps for the role {@code admin}, or for its own rules. A node judges
+ * a call by its kind as it reads it, but only the partition's leader knows the program that the
+ * call meets.
  */
 final class ProgramNeeds {
   private ProgramNeeds() {}

@@ -1,6 +1,5 @@
 package blackboard.core.engine.execution;
 
-import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.core.engine.matching.Crowds;
@@ -15,6 +14,7 @@ import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Outputs;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.TypePlan;
 import blackboard.core.store.Store;
@@ -88,7 +88,13 @@ final class Attempt implements Out {
   private boolean keepsRowsDecoded;
 
   @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
-  Attempt(Context context, TypePlan plan, Throttle throttle, Crowds crowds, RetryMarks retries, Output buffer) {
+  Attempt(
+      Context context,
+      TypePlan plan,
+      Throttle throttle,
+      Crowds crowds,
+      RetryMarks retries,
+      Output buffer) {
     this.retries = retries;
     this.crowds = crowds;
     this.throttle = throttle;

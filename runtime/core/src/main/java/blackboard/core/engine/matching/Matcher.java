@@ -1,6 +1,5 @@
 package blackboard.core.engine.matching;
 
-import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.reservations.Reservations;
@@ -16,6 +15,7 @@ import blackboard.core.engine.tuples.GrowthAllowance;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.ParkedArrivals;
+import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
