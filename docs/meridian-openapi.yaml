@@ -625,6 +625,8 @@ components:
             properties:
               error: { type: string }
               message: { type: string }
+              cause: { enum: [no_room, late], description: "`no_room` on a 413 that smaller requests would get too; `late` on a 503 for an old `sent_at`, which has changed nothing" }
+              late_ms: { type: string, description: "With `late`, the request's age" }
   schemas:
     Incident:
       type: object

@@ -10,6 +10,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Stopping a rule that loops](stopping-a-looping-rule.md)
 - [Whose memory is it?](whose-memory.md)
 - [One codec for tuples, messages and disk records](record-codec.md)
+- [Records that grow, and refusals with codes](records-that-grow.md)
 - [Times, decimals, ids, sets and maps as fields](field-types.md)
 - [One shape of JSON for each type](one-shape-of-json.md)
 - [In CSV, a line that reads as a row is a row](a-line-is-a-row.md)

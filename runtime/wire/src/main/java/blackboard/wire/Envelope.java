@@ -46,9 +46,12 @@ public sealed interface Envelope {
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param wasAdmitted whether the replica had the call, so that a write may still take effect
    */
-  record Redirect(long call, int leader, String reason, boolean wasAdmitted) implements Envelope {
-    /** The reason that means load, not an outage. Earlier releases send the same words. */
-    public static final String SWAMPED = "this client has left too many answers unread";
+  record Redirect(
+      long call, int leader, String reason, boolean wasAdmitted, @Since(7) RefusalCode code)
+      implements Envelope {
+    public Redirect(long call, int leader, String reason, boolean wasAdmitted) {
+      this(call, leader, reason, wasAdmitted, RefusalCode.NONE);
+    }
   }
 
   /**

@@ -21,6 +21,7 @@ import blackboard.check.workload.Tally;
 import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Symptoms.AwaitedRun;
 import blackboard.wire.space.SpaceSpec;
@@ -278,7 +279,8 @@ final class Simulation {
             .flatMap(node -> node.status().stream())
             .flatMap(status -> status.problems().stream())
             .anyMatch(it ->
-                it.startsWith("space " + space.name() + " ") && it.contains(SpaceSpec.UNCHECKED));
+                it.startsWith("space " + space.name() + " ")
+                    && it.contains(RefusalCode.NEEDS_DEPLOY.words()));
   }
 
   private void finalizeUpgrade() {

@@ -147,6 +147,7 @@ final class TopicTraffic {
     long travelMillis = 0;
     while (true) {
       String trouble;
+      OptionalLong late = OptionalLong.empty();
       connections.acquireUninterruptibly();
       try {
         long date = clock.awaitRightMillis() + travelMillis;
@@ -157,10 +158,10 @@ final class TopicTraffic {
         trouble = e.reason();
       } catch (ServiceClient.UnavailableException e) {
         trouble = e.reason();
+        late = e.lateMillis();
       } finally {
         connections.release();
       }
-      OptionalLong late = SentAt.lateMillis(trouble);
       maySplit &= late.isPresent();
       if (maySplit) return Optional.empty();
       // What cannot be split is dated for when it will arrive. Its note has a successor wait for

@@ -154,7 +154,7 @@ final class GrowthBudget {
     }
     if (batch.tuples().getFirst() instanceof IncidentReport) {
       return refusal(
-          shortage, HttpError::tooLarge, "this incident", "End others, or add nodes or memory");
+          shortage, RefusalFields::noRoom, "this incident", "End others, or add nodes or memory");
     }
     // Feeds must go on sending these, as they do when the space itself is full.
     if (batch.tuples().getFirst() instanceof Change && batch.newEdges() == 0) {
@@ -163,7 +163,7 @@ final class GrowthBudget {
     }
     return refusal(
         shortage,
-        HttpError::tooLarge,
+        RefusalFields::noRoom,
         "these new edges or origins",
         "Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'");
   }

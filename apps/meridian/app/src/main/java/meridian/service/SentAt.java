@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 
 /**
  * The parameter {@code sent_at}, which bounds the time in which a request can apply. A feed's
@@ -30,17 +29,7 @@ public final class SentAt {
    */
   public static final long APART_MILLIS = SENDING_MILLIS + CALL_TIME.toMillis() + MOST_AHEAD_MILLIS;
 
-  private static final Pattern LATE = Pattern.compile(PARAMETER + " is (\\d{1,12}) s behind .*");
-
   private SentAt() {}
-
-  /** A request's age, if a service's message says that it was refused whole for that. */
-  public static OptionalLong lateMillis(String message) {
-    var late = LATE.matcher(message);
-    return late.matches()
-        ? OptionalLong.of(1000 * Long.parseLong(late.group(1)))
-        : OptionalLong.empty();
-  }
 
   /** The same saver, held to the request's date if it has one. */
   static Writer.Saver bound(HttpCall call, Writer.Saver saver) {
@@ -50,12 +39,12 @@ public final class SentAt {
     }
     LongSupplier ageMillis = () -> System.currentTimeMillis() - given.getAsLong();
     BooleanSupplier isOver = () -> ageMillis.getAsLong() > SENDING_MILLIS;
-    if (isOver.getAsBoolean() || ageMillis.getAsLong() < -MOST_AHEAD_MILLIS) {
-      throw HttpError.unavailable(
+    long age = ageMillis.getAsLong();
+    if (age > SENDING_MILLIS || age < -MOST_AHEAD_MILLIS) {
+      String message =
           "sent_at is %d s %s this service's clock; send the request again with the present time, and check both clocks"
-              .formatted(
-                  Math.abs(ageMillis.getAsLong()) / 1000,
-                  isOver.getAsBoolean() ? "behind" : "ahead of"));
+              .formatted(Math.abs(age) / 1000, age > 0 ? "behind" : "ahead of");
+      throw age > 0 ? RefusalFields.late(message, age) : HttpError.unavailable(message);
     }
     return (space, tuples) -> saver.save(space.within(CALL_TIME).until(isOver), tuples);
   }

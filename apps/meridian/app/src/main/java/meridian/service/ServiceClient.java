@@ -9,6 +9,7 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Calls a service and waits, for the shell's commands. Any failure is worded for the user. */
 public final class ServiceClient {
@@ -30,23 +32,37 @@ public final class ServiceClient {
 
   /** The request is over a limit, and its halves may not be. */
   public static final class TooLargeException extends BadInputException {
-    private TooLargeException(String message) {
+    private final boolean lacksRoom;
+
+    private TooLargeException(String message, boolean lacksRoom) {
       super(message);
+      this.lacksRoom = lacksRoom;
     }
 
     /** False if it is the cluster that lacks room, which no smaller request would change. */
     public boolean fitsInParts() {
-      return !reason().contains("nodes or memory");
+      return !lacksRoom;
     }
   }
 
   /** The same request may succeed later. A change may or may not have happened. */
   public static final class UnavailableException extends BadInputException {
     private final boolean isBusy;
+    private final transient OptionalLong lateMillis;
 
-    private UnavailableException(String message, boolean isBusy) {
+    private UnavailableException(String message) {
+      this(message, false, OptionalLong.empty());
+    }
+
+    private UnavailableException(String message, boolean isBusy, OptionalLong lateMillis) {
       super(message);
       this.isBusy = isBusy;
+      this.lateMillis = lateMillis;
+    }
+
+    /** The request's age, if it was refused whole for that. */
+    public OptionalLong lateMillis() {
+      return lateMillis;
     }
   }
 
@@ -152,7 +168,7 @@ public final class ServiceClient {
       return read(send(target, change));
     } catch (ConnectException _) {
       throw new UnavailableException(
-          "nothing answers at " + url + "; start 'meridian serve', or correct the URL", false);
+          "nothing answers at " + url + "; start 'meridian serve', or correct the URL");
     } catch (IOException e) {
       // A handshake also fails if the service dies in the middle of it.
       if (e instanceof SSLHandshakeException && !(e.getCause() instanceof IOException)) {
@@ -160,14 +176,15 @@ public final class ServiceClient {
             "cannot trust %s; give its cluster's --credentials (%s)"
                 .formatted(url, e.getMessage()));
       }
-      throw new UnavailableException("no reply from " + url + ": " + e.getMessage(), false);
+      throw new UnavailableException("no reply from " + url + ": " + e.getMessage());
     }
   }
 
   private JsonNode read(Reply reply) {
     String failure;
+    JsonNode json = MissingNode.getInstance();
     try {
-      JsonNode json = JsonMapper.shared().readTree(reply.body());
+      json = JsonMapper.shared().readTree(reply.body());
       if (reply.status() == 200) {
         return json;
       }
@@ -179,8 +196,9 @@ public final class ServiceClient {
               : url + " is not a Meridian service";
     }
     throw switch (reply.status()) {
-      case 413 -> new TooLargeException(failure);
-      case 408, 429, 502, 503, 504 -> new UnavailableException(failure, reply.status() == 429);
+      case 413 -> new TooLargeException(failure, RefusalFields.lacksRoom(json));
+      case 408, 429, 502, 503, 504 ->
+          new UnavailableException(failure, reply.status() == 429, RefusalFields.lateMillis(json));
       default -> new BadInputException(failure);
     };
   }

@@ -87,7 +87,7 @@ final class TimedWrites {
           }
           Optional<String> shortage = nodes.shortageOf(bytes);
           if (shortage.isPresent()) {
-            throw HttpError.tooLarge(
+            throw RefusalFields.noRoom(
                 "there is no room for the times of this map's speeds: %s. Add nodes or memory, or leave out ttl and observed_at"
                     .formatted(shortage.get()));
           }

@@ -74,6 +74,7 @@ class NodeRoomsTest {
         status.problems(),
         status.replicas(),
         status.memory(),
-        status.fitness());
+        status.fitness(),
+        List.of());
   }
 }

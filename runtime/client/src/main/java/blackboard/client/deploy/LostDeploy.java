@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.Client;
 import blackboard.client.transport.Partitions;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -11,8 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Frees a space that refuses its newest revision as {@link SpaceSpec#UNCHECKED}. The program that
- * it runs is saved again, and a deploy can go on from that with all the usual checks.
+ * Frees a space that refuses its newest revision as {@link RefusalCode#NEEDS_DEPLOY}. The program
+ * that it runs is saved again, and a deploy can go on from that with all the usual checks.
  */
 final class LostDeploy {
   private static final long ASK_MILLIS = 3000;
@@ -22,7 +24,12 @@ final class LostDeploy {
   /** Gives the space's newest revision. The caller's jar may be the only copy of the lost one. */
   static CompletableFuture<SpaceSpec> restore(Client client, SpaceSpec newest, byte[] callersJar) {
     return client
-        .onLoop(() -> stuckAt(client.open(newest).partitions, newest, Deployer.nameOf(callersJar)))
+        .onLoop(() ->
+            stuckAt(
+                client.open(newest).partitions,
+                newest,
+                Deployer.nameOf(callersJar),
+                client.level()))
         .thenCompose(running ->
             running.isEmpty()
                 ? completedFuture(newest)
@@ -33,9 +40,9 @@ final class LostDeploy {
   }
 
   private static CompletableFuture<Optional<SpaceSpec>> stuckAt(
-      Partitions partitions, SpaceSpec newest, String deploying) {
+      Partitions partitions, SpaceSpec newest, String deploying, FormatLevel level) {
     return RevisionWait.running(partitions)
-        .thenCompose(running -> isStuck(partitions, running, newest, deploying))
+        .thenCompose(running -> isStuck(partitions, running, newest, deploying, level))
         .thenCompose(
             stuck -> stuck ? RevisionWait.forgo(partitions, newest) : completedFuture(newest))
         .handle((running, _) ->
@@ -43,21 +50,28 @@ final class LostDeploy {
   }
 
   private static CompletableFuture<Boolean> isStuck(
-      Partitions partitions, SpaceSpec running, SpaceSpec newest, String deploying) {
+      Partitions partitions,
+      SpaceSpec running,
+      SpaceSpec newest,
+      String deploying,
+      FormatLevel level) {
     if (running.program().equals(newest.program())) return completedFuture(false);
     // Partitions that lack the newest jar would object only once this deploy had brought it.
     if (deploying.equals(newest.program()) && newest.hasLeaptSince(running.revision())) {
       return completedFuture(true);
     }
     return partitions
-        .onAll(partition -> refuses(partitions, partition))
+        .onAll(partition -> refuses(partitions, partition, level))
         .thenApply(refusals -> refusals.contains(true));
   }
 
-  private static CompletableFuture<Boolean> refuses(Partitions partitions, int partition) {
+  private static CompletableFuture<Boolean> refuses(
+      Partitions partitions, int partition, FormatLevel level) {
     return partitions
         .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, ASK_MILLIS)
-        .handle((stats, _) -> stats != null && stats.waitsFor().startsWith(SpaceSpec.UNCHECKED));
+        .handle((stats, _) ->
+            stats != null
+                && RefusalCode.NEEDS_DEPLOY.isMeantBy(stats.code(), stats.waitsFor(), level));
   }
 
   private static CompletableFuture<SpaceSpec> save(Client client, SpaceSpec newest, byte[] jar) {

@@ -9,6 +9,7 @@ import blackboard.client.Client;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.wire.Group;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
@@ -122,8 +123,8 @@ public final class RevisionWait {
     return Futures.all(nodes.stream().map(it -> ask(client, it, request)).toList())
         .thenAccept(replies -> {
           for (Optional<NodeReply> reply : replies) {
-            if (reply.orElse(null) instanceof NodeReply.Refused(String why)
-                && why.contains(NodeRequest.TryProgram.FAILURE)) {
+            if (reply.orElse(null) instanceof NodeReply.Refused(String why, var code)
+                && RefusalCode.PROGRAM_FAILS.isMeantBy(code, why, client.level())) {
               throw new Refused(Reason.INVALID, "the program is not deployed: " + why);
             }
           }
@@ -160,8 +161,7 @@ public final class RevisionWait {
     return ask(client, node, new NodeRequest.GetStatus())
         .thenApply(reply ->
             reply.orElse(null) instanceof NodeReply.Status(var status)
-                ? Optional.of(
-                    status.problems().stream().anyMatch(it -> it.startsWith(spec.loadFailure())))
+                ? Optional.of(status.failsToLoad(spec, client.level()))
                 : Optional.empty());
   }
 

@@ -148,7 +148,7 @@ public final class MapCache {
           Optional<String> failure =
               switch (outcome) {
                 case NodeConnections.Answered(byte[] answer) -> absorb(answer);
-                case NodeConnections.Redirected(int _, String reason, boolean _) ->
+                case NodeConnections.Redirected(int _, String reason, boolean _, var _) ->
                     Optional.of(reason);
                 case NodeConnections.Unread(boolean _, String reason) -> Optional.of(reason);
                 case NodeConnections.Denied(boolean _, String reason) -> Optional.of(reason);
@@ -165,7 +165,7 @@ public final class MapCache {
     } catch (MalformedException e) {
       return Optional.of("this client cannot read its map, so their releases may differ");
     }
-    if (reply instanceof NodeReply.Refused(String message)) return Optional.of(message);
+    if (reply instanceof NodeReply.Refused(String message, var _)) return Optional.of(message);
     reply.advance(map).ifPresent(this::learn);
     return Optional.empty();
   }

@@ -2,6 +2,7 @@ package blackboard.client.transport;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
@@ -43,7 +44,8 @@ public final class NodeConnections {
 
   public record Answered(byte[] body) implements Outcome {}
 
-  public record Redirected(int leader, String reason, boolean wasAdmitted) implements Outcome {}
+  public record Redirected(int leader, String reason, boolean wasAdmitted, RefusalCode code)
+      implements Outcome {}
 
   public record Unread(boolean forGood, String reason) implements Outcome {}
 
@@ -509,8 +511,13 @@ public final class NodeConnections {
           displaced |= members.stream().allMatch(NodeConnections.this::isGivenUp);
         }
         case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
-        case Envelope.Redirect(long call, int leader, String reason, boolean wasAdmitted) ->
-            end(call, new Redirected(leader, reason, wasAdmitted));
+        case Envelope.Redirect(
+                long call,
+                int leader,
+                String reason,
+                boolean wasAdmitted,
+                var code) ->
+            end(call, new Redirected(leader, reason, wasAdmitted, code));
         case Envelope.Unread(long call, boolean forGood, String reason) ->
             end(call, new Unread(forGood, reason));
         case Envelope.Pushed(long listener, byte[] body) ->

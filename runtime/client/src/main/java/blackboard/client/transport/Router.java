@@ -4,10 +4,10 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Envelope;
-import blackboard.wire.Envelope.Redirect;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Pursuit;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
@@ -501,12 +501,14 @@ public final class Router {
       asked = 0;
       switch (outcome) {
         case NodeConnections.Answered(byte[] body) -> answered(node, body);
-        case NodeConnections.Redirected(int leader, String why, boolean wasAdmitted) -> {
+        case NodeConnections.Redirected(int leader, String why, boolean wasAdmitted, var code) -> {
           mayHaveApplied |= wasAdmitted;
           wasRedirected = true;
           lastLoss = "node " + node + " knows of no leader that this client can reach";
           if (!why.isEmpty()) {
-            note(why.equals(Redirect.SWAMPED) ? Reason.BUSY : Reason.UNAVAILABLE, why);
+            boolean isSwamped =
+                RefusalCode.SWAMPED.isMeantBy(code, why, directory.known().orElseThrow().level());
+            note(isSwamped ? Reason.BUSY : Reason.UNAVAILABLE, why);
           }
           leaders.remove(errand.group(), node);
           if (leader != 0 && leader != node) {

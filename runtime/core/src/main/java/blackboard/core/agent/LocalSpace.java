@@ -9,6 +9,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
@@ -280,6 +281,10 @@ final class LocalSpace implements Surroundings {
   /** Whether the newest program has failed to load, and that of this revision is not here. */
   boolean cannotRun(int revision) {
     return problem().isPresent() && loaded.flatMap(it -> it.schemaOf(revision)).isEmpty();
+  }
+
+  Optional<NodeStatus.Unloaded> unloaded() {
+    return problem().map(_ -> new NodeStatus.Unloaded(wanted.id(), wanted.revision()));
   }
 
   Optional<String> problem() {

@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.core.host.Host;
 import blackboard.core.limits.HostTimings;
+import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeStatus;
@@ -36,7 +37,8 @@ record StatusReport(NodeParts parts, Host host, Replicas replicas, LoadMeter met
         problems,
         replicas.statuses(),
         meter.overload.memory(),
-        fitness(unfit));
+        fitness(unfit),
+        map.level().has(FormatChange.REFUSAL_CODES) ? replicas.unloaded() : List.of());
   }
 
   private NodeStatus.Fitness fitness(Optional<String> unfit) {

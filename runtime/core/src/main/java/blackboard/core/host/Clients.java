@@ -9,6 +9,7 @@ import blackboard.wire.Envelope.Redirect;
 import blackboard.wire.Envelope.Unread;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Network.Connection;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.Speaks;
 import blackboard.wire.access.Grant;
 import blackboard.wire.codec.Codec;
@@ -277,10 +278,12 @@ final class Clients {
               && answer.body().length > ReceivedCall.LARGE_ANSWER_BYTES
               && isSwamped();
       connection.send(
-          CODEC.encode(
-              swamped
-                  ? new Redirect(((Answer) envelope).call(), 0, Redirect.SWAMPED, true)
-                  : envelope));
+          CODEC.encode(swamped ? swampedRedirect(((Answer) envelope).call()) : envelope));
+    }
+
+    private Redirect swampedRedirect(long call) {
+      RefusalCode code = RefusalCode.SWAMPED;
+      return new Redirect(call, 0, code.words(), true, code.at(owner.level()));
     }
 
     /** All clients have a bound together too. One that has read everything is always answered. */

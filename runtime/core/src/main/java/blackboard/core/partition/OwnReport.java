@@ -13,6 +13,7 @@ import blackboard.core.room.Remedy;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.program.Schema;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.space.Reply;
 import java.util.List;
 import java.util.Optional;
@@ -80,20 +81,22 @@ final class OwnReport {
 
   LeaderInspection inspection() {
     Engine current = parts.requireEngine();
-    String waitsFor = parts.revisions.objection().orElseGet(this::waitsFor);
+    Optional<String> objection = parts.revisions.objection();
+    RefusalCode code = objection.isPresent() ? RefusalCode.NEEDS_DEPLOY : RefusalCode.NONE;
+    String waitsFor = objection.orElseGet(this::waitsFor);
     if (waitsFor.isEmpty() && ledger.phase().paused()) {
       waitsFor =
           ("partition %d starts no task until partition 0 ends a deploy's pause; every partition"
                   + " must have its majority and the program, so see cluster status")
               .formatted(context.partition);
     }
-    return new LeaderInspection(context, current, ledger.phase(), waitsFor);
+    return new LeaderInspection(context, current, ledger.phase(), waitsFor, code);
   }
 
   /** Only the numbers of its statistics, which take no user code. They need the program. */
   Optional<Reply.Stats> figures(long busyNanos) {
     return Optional.ofNullable(parts.currentEngine())
-        .map(engine -> new LeaderInspection(context, engine, ledger.phase(), ""))
+        .map(engine -> new LeaderInspection(context, engine, ledger.phase(), "", RefusalCode.NONE))
         .map(inspection -> inspection.stats(parts.term, busyNanos, List.of()));
   }
 

@@ -6,6 +6,7 @@ import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Misplaced;
 import blackboard.program.ProgramChange;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 
@@ -45,7 +46,7 @@ final class UncheckedRevision {
               ? Optional.of(
                   ("%s: it runs revision %d, and the program of revision %d may not fit its tuples."
                           + " Deploy either program, or another; the deploy checks it first")
-                      .formatted(SpaceSpec.UNCHECKED, step.from, step.to))
+                      .formatted(RefusalCode.NEEDS_DEPLOY.words(), step.from, step.to))
               : Optional.empty();
     }
     return verdict;
@@ -78,7 +79,8 @@ final class UncheckedRevision {
     return Optional.of(
         ("%s: the program of revision %d would %s. Deploy that of revision %d again, which this"
                 + " node cannot load")
-            .formatted(SpaceSpec.UNCHECKED, newest.spec().revision(), harm, lost.revision()));
+            .formatted(
+                RefusalCode.NEEDS_DEPLOY.words(), newest.spec().revision(), harm, lost.revision()));
   }
 
   private boolean isUnchecked(Code running, Step step, Loaded newest) {

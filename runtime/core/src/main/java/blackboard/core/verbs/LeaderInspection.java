@@ -10,6 +10,7 @@ import blackboard.core.progress.Phase;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
+import blackboard.wire.RefusalCode;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -17,7 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A leader's answers to those who want to see into it, between two batches. */
-public record LeaderInspection(Context context, Engine engine, Phase phase, String waitsFor) {
+public record LeaderInspection(
+    Context context, Engine engine, Phase phase, String waitsFor, RefusalCode code) {
   private static final int MAX_LISTED = 1000;
 
   public Reply stats(long term, long busyNanos) {
@@ -42,7 +44,8 @@ public record LeaderInspection(Context context, Engine engine, Phase phase, Stri
             .toList(),
         engine.ruleStats(),
         hotKeys,
-        engine.firedInAll());
+        engine.firedInAll(),
+        code.at(context.level()));
   }
 
   /** Adds a stretch's matches to those of the earlier ones. The reply holds them all. */

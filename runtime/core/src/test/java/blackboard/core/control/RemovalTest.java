@@ -124,7 +124,8 @@ class RemovalTest {
         List.of(),
         List.of(replicas),
         NodeStatus.Memory.UNKNOWN,
-        NodeStatus.Fitness.UNKNOWN);
+        NodeStatus.Fitness.UNKNOWN,
+        List.of());
   }
 
   /** Its group is in a move that the map has yet to see finished. */

@@ -60,7 +60,8 @@ final class Monitoring {
               "it is reading its data folder, asking whether it is still a member, or waiting to join"),
           List.of(),
           NodeStatus.Memory.UNKNOWN,
-          NodeStatus.Fitness.UNKNOWN);
+          NodeStatus.Fitness.UNKNOWN,
+          List.of());
 
   private final Client client;
   private final Supplier<CompletableFuture<Optional<Diagnosis>>> own;

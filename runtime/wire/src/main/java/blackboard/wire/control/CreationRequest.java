@@ -40,7 +40,7 @@ public final class CreationRequest {
   /** Words a reply that keeps a cluster from being made. */
   public static String objection(String node, Optional<NodeReply> reply) {
     return switch (reply.orElse(null)) {
-      case NodeReply.Refused(String why) -> node + " says: " + why;
+      case NodeReply.Refused(String why, var _) -> node + " says: " + why;
       case NodeReply.Waiting other -> node + " has other --join addresses: " + other.founders();
       case null, default -> node + " does not answer";
     };

@@ -85,10 +85,7 @@ public sealed interface NodeRequest {
   record Heir(int node, Placement at) {}
 
   /** Loads a program and drops it again. Gets {@link NodeReply.Noted} if it loads. */
-  record TryProgram(byte[] jar, byte[] layout) implements NodeRequest {
-    /** Tells the refusal of a node that has tried from that of one which is still starting. */
-    public static final String FAILURE = " cannot load it: ";
-  }
+  record TryProgram(byte[] jar, byte[] layout) implements NodeRequest {}
 
   /**
    * Sets memory aside for this node's replicas of a space, until they have taken up the revision

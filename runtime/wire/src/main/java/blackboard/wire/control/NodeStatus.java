@@ -1,7 +1,11 @@
 package blackboard.wire.control;
 
+import blackboard.wire.FormatChange;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Since;
 import blackboard.wire.memory.Account;
+import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +24,17 @@ public record NodeStatus(
     List<String> problems,
     List<Replica> replicas,
     Memory memory,
-    Fitness fitness) {
+    Fitness fitness,
+    @Since(7) List<Unloaded> unloaded) {
+  /** The newest revision of a space, whose program this node has failed to load. */
+  public record Unloaded(int space, int revision) {}
+
+  public boolean failsToLoad(SpaceSpec spec, FormatLevel level) {
+    return unloaded.contains(new Unloaded(spec.id(), spec.revision()))
+        || (!level.has(FormatChange.REFUSAL_CODES)
+            && problems.stream().anyMatch(it -> it.startsWith(spec.loadFailure())));
+  }
+
   public int node() {
     return self.node();
   }

@@ -27,9 +27,6 @@ public record SpaceSpec(
   /** How many revisions a control group skips when it may have lost some. */
   public static final int LEAP = 1000;
 
-  /** How a partition's report begins if it will not enter the newest revision after a loss. */
-  public static final String UNCHECKED = "after an accepted loss, the space needs a deploy";
-
   /** Whether a loss of the control group was accepted after an earlier revision was made. */
   public boolean hasLeaptSince(int earlier) {
     return isLeap(earlier, revision);

@@ -1,0 +1,30 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class RefusalFieldsTest {
+  @Test
+  void theFieldsCountWhateverTheMessageSays() {
+    JsonNode late = json("{'cause': 'late', 'late_ms': '12345', 'message': 'add nodes or memory'}");
+
+    assertThat(RefusalFields.lateMillis(late)).hasValue(12_345);
+    assertThat(RefusalFields.lacksRoom(late)).isFalse();
+    assertThat(RefusalFields.lacksRoom(json("{'cause': 'no_room', 'message': 'full'}"))).isTrue();
+  }
+
+  @Test
+  void aServiceOfTheLastReleaseIsUnderstood() {
+    assertThat(RefusalFields.lateMillis(json("{'message': 'sent_at is 12 s behind this clock'}")))
+        .hasValue(12_000);
+    assertThat(RefusalFields.lacksRoom(json("{'message': 'Add nodes or memory'}"))).isTrue();
+    assertThat(RefusalFields.lacksRoom(json("{'message': 'a row is too long'}"))).isFalse();
+  }
+
+  private static JsonNode json(String text) {
+    return JsonMapper.shared().readTree(text.replace('\'', '"'));
+  }
+}
