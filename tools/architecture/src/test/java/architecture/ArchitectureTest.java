@@ -1,5 +1,7 @@
 package architecture;
 
+import java.util.regex.Pattern;
+
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaModifier.PUBLIC;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -66,22 +68,20 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /**
-   * Each package counts by itself, a module's root included. The exceptions are three packages that
-   * hold both the entry points and the values that their parts share, so each counts with its
-   * parts.
-   */
+  /** The values of the client's API. They share a package with its entry points, for users' sake. */
+  private static final Pattern CLIENTS_VALUES = Pattern.compile("blackboard\\.client\\.(BlackboardException|Completion|Explanation|Internal|Leased|Match" + "|Parked|Partial|Saved|SpaceInfo|Step)(\\$.*)?");
+
+  /** Each package counts by itself, a module's root included. Meridian's index counts as one. */
   @Test
   void noPackagesFormACycle() {
-    var wholes = List.of("blackboard.client", "blackboard.program", "meridian.index");
     var packages =
         new SliceAssignment() {
           @Override
           public SliceIdentifier getIdentifierOf(JavaClass type) {
             String name = type.getPackageName();
             if (!PRODUCT.contain(type.getName())) return SliceIdentifier.ignore();
-            return SliceIdentifier.of(
-                wholes.stream().filter(name::startsWith).findAny().orElse(name));
+            if (CLIENTS_VALUES.matcher(type.getName()).matches()) return SliceIdentifier.of("the client's values");
+            return SliceIdentifier.of(name.startsWith("meridian.index") ? "meridian.index" : name);
           }
 
           @Override

@@ -1,7 +1,7 @@
 package blackboard.kafka;
 
 import blackboard.client.AsyncSpace;
-import blackboard.client.streams.Descent;
+import blackboard.client.backup.Descent;
 import java.util.Optional;
 
 /**

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.streams.Descent;
+import blackboard.client.streams.Appender;
 import blackboard.client.transport.Futures;
 import blackboard.node.command.CommandException;
 import blackboard.topics.Brokers;
@@ -104,7 +104,7 @@ final class ProgressTopic {
   private boolean isOriginal(String space, OwnedPartition lane) {
     while (true) {
       try {
-        return Futures.await(Descent.isFrom(space, connection.space()));
+        return Futures.await(Appender.descendsFrom(space, connection.space()));
       } catch (BlackboardException e) {
         if (e.reason() == Reason.NOT_FOUND || e.reason() == Reason.FORBIDDEN) throw e;
         lane.retryAfter(e.getMessage());

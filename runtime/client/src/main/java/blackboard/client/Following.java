@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.mirror.Inflow;
 import blackboard.client.mirror.Stride;
 import blackboard.client.mirror.Subscription;

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.mirror.LateRows;
 import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
@@ -278,7 +280,7 @@ public final class Mirror implements AutoCloseable {
       Duration wait,
       Supplier<String> what,
       Supplier<String> setback) {
-    long millis = AsyncSpace.millis(wait);
+    long millis = CallContext.millis(wait);
     Runnable refuse =
         () ->
             view.completeExceptionally(

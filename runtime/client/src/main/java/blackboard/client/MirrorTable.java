@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.mirror.Guests;
 import blackboard.client.mirror.KeyRows;
 import blackboard.client.mirror.LateChanges;

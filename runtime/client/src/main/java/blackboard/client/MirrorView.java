@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.api.View;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.mirror.KeyRows;
 import blackboard.client.transport.Futures;
 import blackboard.wire.space.Key;

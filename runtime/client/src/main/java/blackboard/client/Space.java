@@ -2,6 +2,9 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.context.ClientContext;
+import blackboard.client.idempotency.TupleSource;
+import blackboard.client.takes.CompletionSource;
 import blackboard.client.transport.Futures;
 import blackboard.program.Schema;
 import java.time.Duration;
@@ -83,7 +86,7 @@ public final class Space {
   }
 
   private Saved whenThereIsRoom(Supplier<CompletableFuture<Saved>> write) {
-    Client client = async.open.client;
+    ClientContext client = async.open.client;
     long deadlineNanos = System.nanoTime() + async.timeoutMillis * 1_000_000;
     while (true) {
       try {

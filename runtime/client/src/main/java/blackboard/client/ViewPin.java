@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

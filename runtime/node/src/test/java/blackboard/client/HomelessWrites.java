@@ -1,7 +1,7 @@
 package blackboard.client;
 
 import blackboard.client.transport.Partitions;
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.WriteBatch;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -16,6 +16,7 @@ public final class HomelessWrites {
     AsyncSpace async = space.async();
     var request = new Request.GetOldCallsTime();
     return async
+        .context
         .settingOut(() -> async.open.partitions.ask(0, request, Reply.Counted.class, 0, 30_000))
         .join()
         .count();
@@ -28,6 +29,7 @@ public final class HomelessWrites {
     Key session = batch.content().add(key).finish();
     int partition = batch.pieces.keySet().iterator().next();
     async
+        .context
         .settingOut(() ->
             partitions.changeAs(
                 session,

@@ -9,7 +9,9 @@ import blackboard.api.Rules;
 import blackboard.api.Snapshot;
 import blackboard.api.Table;
 import blackboard.api.Tiers;
+import blackboard.program.budget.ProgramLoader;
 import blackboard.program.bytecode.LambdaSite;
+import blackboard.program.error.ProgramException;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -312,7 +315,7 @@ public final class Declarations implements Rules {
             codec,
             known);
     typeLines.put(type, Lines.here());
-    placeCodes.put(type, new PlaceCode(type, key, LambdaSite.here()));
+    placeCodes.put(type, new PlaceCode(type, key, site()));
     return type;
   }
 
@@ -343,5 +346,10 @@ public final class Declarations implements Rules {
         queries.stream().noneMatch(other -> other.name().equals(query.name())),
         "the query " + query.name() + " is declared twice");
     queries.add(query);
+  }
+
+  /** Where the program has handed over the function that is being declared. */
+  static LambdaSite site() {
+    return LambdaSite.outside(Set.of(Declarations.class, RuleDraft.class, TupleType.class));
   }
 }

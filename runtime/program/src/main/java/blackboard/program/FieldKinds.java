@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import blackboard.program.error.ProgramException;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Optional;

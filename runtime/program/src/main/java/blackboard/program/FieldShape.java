@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import blackboard.program.error.ProgramException;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.PackedArrays;

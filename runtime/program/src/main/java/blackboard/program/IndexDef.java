@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.api.Field;
 import blackboard.api.Index;
+import blackboard.program.error.ProgramException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

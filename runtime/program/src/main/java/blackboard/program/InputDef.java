@@ -1,6 +1,8 @@
 package blackboard.program;
 
 import blackboard.api.Template;
+import blackboard.program.gates.Gates;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,5 +31,16 @@ public record InputDef(
     EXISTING,
     SLOT,
     ROWS
+  }
+
+  Gates.Input asTested() {
+    return new Gates.Input(
+        switch (kind) {
+          case TAKE, READ -> Gates.Kind.TUPLE;
+          case EXISTING -> Gates.Kind.EXISTING_ROW;
+          case SLOT -> Gates.Kind.SLOT;
+          case TAKE_ANY, GATHER, ALL, ROWS -> Gates.Kind.SEVERAL;
+        },
+        suits instanceof Suits written ? Optional.of(written.site()) : Optional.empty());
   }
 }

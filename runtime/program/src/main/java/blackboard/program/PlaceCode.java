@@ -1,6 +1,8 @@
 package blackboard.program;
 
 import blackboard.api.Field;
+import blackboard.program.budget.Checks;
+import blackboard.program.budget.ProgramLoader;
 import blackboard.program.bytecode.Formula;
 import blackboard.program.bytecode.LambdaSite;
 import blackboard.program.bytecode.MemberRef;

@@ -3,9 +3,11 @@ package blackboard.program;
 import blackboard.api.Program;
 import blackboard.program.budget.Budget;
 import blackboard.program.budget.HeapGauge;
+import blackboard.program.budget.ProgramLoader;
 import blackboard.program.budget.Watchdog;
 import blackboard.program.bytecode.JdkClasses;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.error.ProgramException;
 import blackboard.program.purity.Doubts;
 import blackboard.program.purity.IdentityHashes;
 import blackboard.program.purity.Initializers;
@@ -121,7 +123,7 @@ public final class Programs {
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);
-          return Checks.insert(code, doubts, HeapGauge.IS_SMALL);
+          return Rewriter.insert(code, doubts, HeapGauge.IS_SMALL);
         });
     var order = new LinkedHashSet<String>();
     if (!code.isEarlyEdition()) {

@@ -4,7 +4,7 @@ import blackboard.api.Out;
 import blackboard.api.Rule;
 import blackboard.api.Template;
 import blackboard.program.InputDef.Kind;
-import blackboard.program.bytecode.LambdaSite;
+import blackboard.program.error.ProgramException;
 import blackboard.program.gates.Gates;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,7 +79,7 @@ final class RuleDraft implements Rule<Object> {
         epochMillis,
         List.copyOf(inputs),
         inputGuard,
-        new Gates(inputs, guards),
+        new Gates(inputs.stream().map(InputDef::asTested).toList(), guards),
         body);
   }
 
@@ -111,7 +111,7 @@ final class RuleDraft implements Rule<Object> {
 
   private void addGuard(int arity, RuleDef.Guard next) {
     requireOpen(arity);
-    guards.add(new Gates.Guard(LambdaSite.here(), arity));
+    guards.add(new Gates.Guard(Declarations.site(), arity));
     RuleDef.Guard first = inputGuard;
     inputGuard = first == null ? next : (t, args) -> first.test(t, args) && next.test(t, args);
   }

@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Out;
+import blackboard.program.budget.Checks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

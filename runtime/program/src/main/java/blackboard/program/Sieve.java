@@ -1,5 +1,7 @@
 package blackboard.program;
 
+import blackboard.program.budget.Checks;
+import blackboard.program.budget.ProgramLoader;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;

@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Program;
+import blackboard.program.error.ProgramException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -10,7 +10,6 @@ import blackboard.api.Template;
 import blackboard.api.View;
 import blackboard.program.InputDef.Kind;
 import blackboard.program.budget.Budget;
-import blackboard.program.bytecode.LambdaSite;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
@@ -499,7 +498,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     owner.require(!inOrder, name + " keeps its tuples in order, so it cannot have a merge");
     owner.require(retries == null, name + " has retries, so it cannot have a merge");
     merge = Objects.requireNonNull(waitingThenNew);
-    ignoresWaiting = MergeCode.ignoresWaiting(waitingThenNew, recordClass, LambdaSite.here());
+    ignoresWaiting = MergeCode.ignoresWaiting(waitingThenNew, recordClass, Declarations.site());
     return this;
   }
 
@@ -576,7 +575,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private <T, A> Template<T, A> template(
       Kind kind, @Nullable Function<T, ?> key, @Nullable BiPredicate<T, Object> suits) {
     Suits test =
-        suits == null ? null : new Suits((BiPredicate<Object, Object>) suits, LambdaSite.here());
+        suits == null ? null : new Suits((BiPredicate<Object, Object>) suits, Declarations.site());
     return (Template<T, A>) new InputDef(kind, this, (Function<Object, Object>) key, test);
   }
 }

@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.api.OpenToWriters;
 import blackboard.api.Program;
+import blackboard.program.error.ProgramException;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Modifier;

@@ -320,6 +320,6 @@ class AlikeEverywhereTest {
                 + cities
                 + ");",
             "ALL.size()");
-    assertThat(Checks.insert(ProgramJar.open(jar), Doubts.NONE, true)).containsKey("P");
+    assertThat(Rewriter.insert(ProgramJar.open(jar), Doubts.NONE, true)).containsKey("P");
   }
 }

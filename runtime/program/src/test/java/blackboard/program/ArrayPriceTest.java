@@ -2,6 +2,7 @@ package blackboard.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.program.budget.Checks;
 import com.sun.management.ThreadMXBean;
 import java.lang.classfile.TypeKind;
 import java.lang.management.ManagementFactory;

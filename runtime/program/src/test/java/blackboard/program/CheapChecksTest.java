@@ -33,7 +33,7 @@ class CheapChecksTest {
             .formatted(body);
     byte[] jar = Sources.rule(folder, members, "", "f(null, null, null, null, null, 0);");
     return ClassFile.of()
-        .parse(Checks.insert(ProgramJar.open(jar), Doubts.NONE, false).get("P"))
+        .parse(Rewriter.insert(ProgramJar.open(jar), Doubts.NONE, false).get("P"))
         .methods()
         .stream()
         .filter(method -> method.methodName().equalsString("f"))

@@ -3,6 +3,7 @@ package blackboard.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.program.error.ProgramException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.program.error.ProgramException;
 import blackboard.wire.space.Filter;
 import java.io.IOException;
 import java.lang.ref.WeakReference;

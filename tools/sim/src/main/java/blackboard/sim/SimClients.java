@@ -7,6 +7,7 @@ import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -67,7 +68,7 @@ final class SimClients {
     List<String> seeds =
         IntStream.rangeClosed(1, Nemesis.MAX_NODES).mapToObj(SimNode::addressOf).toList();
     for (int i = 0; i < CLIENT_COUNT; i++) {
-      var settings = new Client.Settings(5000, silenceMillis.getAsLong(), 1 << 20);
+      var settings = new ClientSettings(5000, silenceMillis.getAsLong(), 1 << 20);
       clients.add(new Client(process, seeds, world.dice().fork(), process, loader, settings));
     }
   }

@@ -1,7 +1,7 @@
 package blackboard.client;
 
-import blackboard.client.idempotency.Replay;
 import blackboard.client.transport.Partitions;
+import blackboard.client.typing.CallContent;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -16,10 +16,10 @@ public final class OldTakes {
   public static CompletableFuture<Reply> take(AsyncSpace space, String key, Match<?> match) {
     Partitions all = space.open.partitions;
     ResolvedMatch search = space.types().search(match);
-    Key session = new Replay.Content("take").add(search.identity()).add(1).add(0).add(key).finish();
+    Key session = new CallContent("take").add(search.identity()).add(1).add(0).add(key).finish();
     int at = search.first();
     var first = new Request.Advance(session, 0, TakeStep.CODEC.encode(new TakeStep(at, 77)));
-    return space.settingOut(() ->
+    return space.context.settingOut(() ->
         all.ask(at, first, Reply.Step.class, 0, 5000)
             .thenCompose(step ->
                 all.changeAs(

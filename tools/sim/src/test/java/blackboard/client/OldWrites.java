@@ -1,8 +1,8 @@
 package blackboard.client;
 
-import blackboard.client.idempotency.Replay;
 import blackboard.client.transport.Partitions;
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.CallContent;
+import blackboard.client.typing.WriteBatch;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
@@ -31,7 +31,7 @@ public record OldWrites(AsyncSpace space, String key, List<? extends Record> tup
   }
 
   private CompletableFuture<Reply> tellHome(byte[] use) {
-    Key alone = new Replay.Content("key").add(key).finish();
+    Key alone = new CallContent("key").add(key).finish();
     return send(alone, space.open.partitions.home(alone), id -> new Request.Remember(id, use));
   }
 
@@ -61,7 +61,7 @@ public record OldWrites(AsyncSpace space, String key, List<? extends Record> tup
   private CompletableFuture<Reply> send(
       Key session, int partition, Function<RequestId, Request.Change> change) {
     Partitions all = space.open.partitions;
-    return space.settingOut(
+    return space.context.settingOut(
         () -> all.changeAs(session, 1, partition, change, Reply.class, all.millis(), 5000));
   }
 }

@@ -9,7 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Events;
 import blackboard.client.Match;
-import blackboard.client.ReplyRoom;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;

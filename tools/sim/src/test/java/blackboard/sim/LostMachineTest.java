@@ -5,7 +5,7 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.AsyncSpace;
-import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.control.ClusterMap;
 import java.time.Duration;
@@ -105,7 +105,7 @@ class LostMachineTest {
             script.world,
             script.cluster,
             script.cluster::load,
-            Client.Settings.DEFAULT::silenceMillis);
+            ClientSettings.DEFAULT::silenceMillis);
     return script.await(clients.operator().space("test"));
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
+import blackboard.client.context.ClientSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +48,7 @@ class ManySearchesTest {
           script.world.dice().fork(),
           script.clients.process,
           script.cluster::load,
-          new Client.Settings(50_000, 2000, 1 << 20, ROOM_BYTES));
+          new ClientSettings(50_000, 2000, 1 << 20, ROOM_BYTES));
   private final AsyncSpace space = script.await(client.space("test"));
   private long mostBytes;
 

@@ -8,6 +8,7 @@ import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
+import blackboard.client.context.ClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +74,7 @@ class ManyWaitersTest {
             script.world.dice().fork(),
             script.clients.process,
             script.cluster::load,
-            new Client.Settings(50_000, 2000, 1 << 20, 200_000));
+            new ClientSettings(50_000, 2000, 1 << 20, 200_000));
     AsyncSpace space = script.await(client.space("test"));
     var reads =
         IntStream.rangeClosed(1, count)

@@ -10,7 +10,7 @@ import blackboard.client.Completion;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Saved;
-import blackboard.client.TupleSource;
+import blackboard.client.idempotency.TupleSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.context.ClientSettings;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
@@ -92,7 +93,7 @@ class PushedChangesTest {
               script.world.dice().fork(),
               reader.process,
               script.cluster::load,
-              Client.Settings.DEFAULT);
+              ClientSettings.DEFAULT);
       AsyncSpace space = reader.await(client.space("test"));
       mirror = reader.await(Mirror.open(space, cacheBytes, List.of(Shelf.class), reader.process));
       MirrorView view = reader.await(mirror.fresh(LONG));

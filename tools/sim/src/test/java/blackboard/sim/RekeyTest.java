@@ -11,10 +11,11 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.SpaceInfo;
+import blackboard.client.context.ClientSettings;
 import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
-import blackboard.program.ProgramException;
 import blackboard.program.Schema;
+import blackboard.program.error.ProgramException;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
@@ -118,7 +119,7 @@ class RekeyTest {
             (_, _) -> {
               throw new ProgramException("the program needs more memory");
             },
-            Client.Settings.DEFAULT);
+            ClientSettings.DEFAULT);
     assertThat(refusalOf(deploying(small, Edit.KEY))).contains("would get another key");
   }
 

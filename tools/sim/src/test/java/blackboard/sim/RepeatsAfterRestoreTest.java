@@ -12,8 +12,8 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
+import blackboard.client.backup.Descent;
 import blackboard.client.streams.Appender;
-import blackboard.client.streams.Descent;
 import blackboard.client.streams.Drainer;
 import blackboard.wire.FormatLevel;
 import java.io.ByteArrayInputStream;
@@ -253,8 +253,9 @@ class RepeatsAfterRestoreTest {
     List<Record> open =
         script.await(new Drainer(space, "Entry", "sink", 2, 1000).after(0, 0)).tuples();
     AsyncSpace copy = restore(backUp(restore(backUp(space), PARTITIONS)), PARTITIONS);
-    assertThat(script.await(Descent.isFrom(Descent.nameOf(space.open.partitions), copy))).isTrue();
-    assertThat(script.await(Descent.isFrom(Descent.ANY_SPACE, space))).isFalse();
+    assertThat(script.await(Appender.descendsFrom(Descent.nameOf(space.open.partitions), copy)))
+        .isTrue();
+    assertThat(script.await(Appender.descendsFrom(Descent.ANY_SPACE, space))).isFalse();
     var next = script.await(new Drainer(copy, "Entry", "sink", 30, 1000).after(0, done));
     assertThat(next.tuples()).isNotEmpty().filteredOn(open::contains).hasSize(done == 0 ? 2 : 0);
   }

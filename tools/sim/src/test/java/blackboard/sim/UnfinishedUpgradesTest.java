@@ -10,10 +10,11 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
+import blackboard.client.context.ClientSettings;
 import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
-import blackboard.program.ProgramException;
 import blackboard.program.Schema;
+import blackboard.program.error.ProgramException;
 import blackboard.wire.Group;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeRequest;
@@ -191,7 +192,7 @@ class UnfinishedUpgradesTest {
             script.world.dice().fork(),
             slow,
             script.cluster::load,
-            Client.Settings.DEFAULT);
+            ClientSettings.DEFAULT);
     var deploying = deploying(patient, 2);
     script.world.timeline().runUntil(() -> spec().isHeld(), 10 * SECONDS);
     slow.pause();
@@ -372,7 +373,7 @@ class UnfinishedUpgradesTest {
           failures.incrementAndGet();
           throw new ProgramException("it needs more memory");
         },
-        Client.Settings.DEFAULT);
+        ClientSettings.DEFAULT);
   }
 
   private void startPlain() {

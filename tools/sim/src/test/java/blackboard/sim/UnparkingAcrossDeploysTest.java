@@ -73,7 +73,7 @@ class UnparkingAcrossDeploysTest {
     assertThat(behind.open.partitions.savedRevision()).isOne();
 
     // The space itself would first fetch the map, and no node here has missed the deploy.
-    var call = new Unparking(behind, behind.types()).unpark(Optional.empty(), discards);
+    var call = new Unparking(behind.context, behind.types()).unpark(Optional.empty(), discards);
     if (discards && after == Payments.GUARDED) {
       assertThat(Depot.failureOf(script, call))
           .isInstanceOf(Refused.class)
@@ -142,7 +142,7 @@ class UnparkingAcrossDeploysTest {
   }
 
   private static CompletableFuture<Long> discardAll(AsyncSpace space) {
-    return new Unparking(space, space.types()).unpark(Optional.empty(), true);
+    return new Unparking(space.context, space.types()).unpark(Optional.empty(), true);
   }
 
   record MergedMemos() implements Program {

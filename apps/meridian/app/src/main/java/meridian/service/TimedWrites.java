@@ -5,7 +5,7 @@ import blackboard.client.MirrorView;
 import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
-import blackboard.client.TupleSource;
+import blackboard.client.idempotency.TupleSource;
 import blackboard.program.Schema;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;

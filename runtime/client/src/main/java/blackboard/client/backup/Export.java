@@ -2,10 +2,10 @@ package blackboard.client.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.Client;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.ClientContext;
+import blackboard.client.context.KeepAlive;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
-import blackboard.client.transport.KeepAlive;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
@@ -55,7 +55,7 @@ public final class Export<T> {
   /** Keeps a version for as long as a job runs. If it is gone already, the job does not start. */
   public static <T> CompletableFuture<T> pinning(
       OpenSpace open, long version, Supplier<CompletableFuture<T>> job) {
-    Client client = open.client;
+    ClientContext client = open.client;
     int count = open.partitions.count;
     return client.onLoop(() -> {
       long holder = client.random.nextLong();

@@ -5,13 +5,14 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.Client;
 import blackboard.client.Internal;
-import blackboard.client.OpenSpace;
 import blackboard.client.backup.Export;
+import blackboard.client.context.ClientContext;
+import blackboard.client.context.KeepAlive;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
-import blackboard.client.transport.KeepAlive;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.RevisionWait;
 import blackboard.program.Layout;
 import blackboard.program.ProgramChange;
 import blackboard.program.Schema;
@@ -84,7 +85,7 @@ public final class Deployer {
 
   private static final int TUPLE_OVERHEAD_BYTES = 24;
 
-  private final Client client;
+  private final ClientContext client;
   private final SpaceSpec old;
   private final byte[] jar;
   private final Schema next;
@@ -104,7 +105,7 @@ public final class Deployer {
   private volatile boolean hasGoneBack;
 
   private Deployer(
-      Client client,
+      ClientContext client,
       SpaceSpec old,
       byte[] jar,
       Schema next,
@@ -131,12 +132,12 @@ public final class Deployer {
    * @param next the jar's program, defined on the layout of {@code old}
    */
   public static CompletableFuture<SpaceSpec> to(
-      Client client, SpaceSpec old, byte[] jar, Schema next) {
+      ClientContext client, SpaceSpec old, byte[] jar, Schema next) {
     return to(client, old, jar, next, Terms.OF_DEPLOY);
   }
 
   public static CompletableFuture<SpaceSpec> to(
-      Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
+      ClientContext client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     return LostDeploy.restore(client, old, jar)
         .thenCompose(running ->
             definedOn(running, client, old, jar, next)
@@ -144,7 +145,7 @@ public final class Deployer {
   }
 
   private static CompletableFuture<SpaceSpec> withLostLayouts(
-      Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
+      ClientContext client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     Layout known = Layout.decode(old.layout());
     if (known.including(next.layout()).equals(known)) return begin(client, old, jar, next, terms);
     return LostLayouts.restore(client, old)
@@ -155,7 +156,7 @@ public final class Deployer {
 
   /** A program that does not fit is the caller's mistake, and no fault of this process. */
   private static CompletableFuture<Schema> definedOn(
-      SpaceSpec whole, Client client, SpaceSpec old, byte[] jar, Schema next) {
+      SpaceSpec whole, ClientContext client, SpaceSpec old, byte[] jar, Schema next) {
     if (whole.revision() == old.revision()) return completedFuture(next);
     return client
         .define(whole, jar)
@@ -167,7 +168,7 @@ public final class Deployer {
   }
 
   private static CompletableFuture<SpaceSpec> begin(
-      Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
+      ClientContext client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     // After an accepted loss, the caller may have the only copy of the present jar.
     return (nameOf(jar).equals(old.program()) ? client.define(old, jar) : client.download(old))
         .thenApply(present -> new Deployer(client, old, jar, next, present, terms))
@@ -255,7 +256,7 @@ public final class Deployer {
           : tryOnNodes().thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
     }
     // A hold is a revision of the present program, and so needs that to load.
-    return RevisionWait.loadFailures(client, old)
+    return NodeTrials.loadFailures(client, old)
         .thenCompose(failed ->
             failed.contains(true) ? replaceUnloadable(!failed.contains(false)) : judgeAll());
   }
@@ -286,7 +287,7 @@ public final class Deployer {
                     NO_VERSION,
                     doubted,
                     this::judge)))
-        .thenCompose(_ -> RevisionWait.loadFailures(client, old))
+        .thenCompose(_ -> NodeTrials.loadFailures(client, old))
         .thenCompose(failed -> failed.contains(false) ? judgeAll() : commit(old));
   }
 
@@ -317,12 +318,12 @@ public final class Deployer {
   }
 
   private CompletableFuture<?> tryOnNodes() {
-    return RevisionWait.tryOnNodes(client, old, jar, next.layout().encode());
+    return NodeTrials.tryOnNodes(client, old, jar, next.layout().encode());
   }
 
   private CompletableFuture<SpaceSpec> judgeAll() {
     // The hold ends only in the new program, so a node that could not load it would prolong that.
-    return RevisionWait.tryOnAllNodes(client, old, jar, next.layout().encode())
+    return NodeTrials.tryOnAllNodes(client, old, jar, next.layout().encode())
         .thenCompose(_ ->
             client.onLoop(() -> {
               OpenSpace open = client.open(old);

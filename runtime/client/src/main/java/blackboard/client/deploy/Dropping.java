@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Client;
 import blackboard.client.Internal;
 import blackboard.client.SpaceInfo;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Futures;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
@@ -30,7 +30,7 @@ import java.util.function.BooleanSupplier;
 public final class Dropping {
   private static final long RETRY_MILLIS = 50;
 
-  private final Client client;
+  private final ClientContext client;
   private final String name;
   private final long deadlineNanos;
   private final Set<Integer> rid = ConcurrentHashMap.newKeySet();
@@ -38,7 +38,7 @@ public final class Dropping {
   /** If the caller gives up before the space is retired, the space stays. */
   private final BooleanSupplier isGivenUp;
 
-  private Dropping(Client client, String name, BooleanSupplier isGivenUp) {
+  private Dropping(ClientContext client, String name, BooleanSupplier isGivenUp) {
     this.isGivenUp = isGivenUp;
     this.client = client;
     this.name = name;
@@ -50,12 +50,12 @@ public final class Dropping {
    *
    * @param force the caller's word that the nodes which do not answer are not serving anyone
    */
-  public static CompletableFuture<ClusterMap> of(Client client, String name, boolean force) {
+  public static CompletableFuture<ClusterMap> of(ClientContext client, String name, boolean force) {
     return of(client, name, force, () -> false);
   }
 
   public static CompletableFuture<ClusterMap> of(
-      Client client, String name, boolean force, BooleanSupplier isGivenUp) {
+      ClientContext client, String name, boolean force, BooleanSupplier isGivenUp) {
     var dropping = new Dropping(client, name, isGivenUp);
     return client
         .currentMap()
@@ -65,7 +65,7 @@ public final class Dropping {
 
   /** Drops just the space that the caller has seen, unless that has had another revision since. */
   public static CompletableFuture<ClusterMap> ifUnchanged(
-      Client client, SpaceInfo seen, BooleanSupplier isGivenUp) {
+      ClientContext client, SpaceInfo seen, BooleanSupplier isGivenUp) {
     var dropping = new Dropping(client, seen.name(), isGivenUp);
     return dropping
         .retire(seen.id(), seen.revision())
@@ -75,7 +75,7 @@ public final class Dropping {
   private CompletableFuture<ClusterMap> retire(ClusterMap map) {
     return map.roll().remains(name).isPresent()
         ? completedFuture(map)
-        : retire(Client.specIn(map, name).id(), Integer.MAX_VALUE);
+        : retire(ClientContext.specIn(map, name).id(), Integer.MAX_VALUE);
   }
 
   private CompletableFuture<ClusterMap> retire(int space, int lastRevision) {

@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.Client;
 import blackboard.client.Internal;
+import blackboard.client.context.ClientContext;
 import blackboard.program.FieldKinds;
 import blackboard.program.FieldKinds.Doubt;
 import blackboard.program.Layout;
-import blackboard.program.ProgramException;
 import blackboard.program.Schema;
+import blackboard.program.error.ProgramException;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,8 @@ public final class FieldCheck {
   private FieldCheck() {}
 
   /** For a caller's own copy of the deployed program. */
-  public static CompletableFuture<Schema> ofCopy(Client client, SpaceSpec spec, Schema copy) {
+  public static CompletableFuture<Schema> ofCopy(
+      ClientContext client, SpaceSpec spec, Schema copy) {
     return of(client, spec, copy, () -> client.download(spec).thenApply(List::of));
   }
 
@@ -35,7 +36,7 @@ public final class FieldCheck {
    * @param present the program of {@code spec}, if that loads
    */
   static CompletableFuture<Schema> of(
-      Client client,
+      ClientContext client,
       SpaceSpec spec,
       Schema program,
       Supplier<CompletableFuture<List<Schema>>> present) {
@@ -57,7 +58,7 @@ public final class FieldCheck {
         });
   }
 
-  private static CompletableFuture<List<Schema>> newestFirst(Client client, SpaceSpec spec) {
+  private static CompletableFuture<List<Schema>> newestFirst(ClientContext client, SpaceSpec spec) {
     return client
         .onLoop(() -> client.open(spec).past.allBut(_ -> false, client.settings.timeoutMillis()))
         .thenApply(all -> all.reversed().stream().map(types -> types.schema).toList());

@@ -2,7 +2,7 @@ package blackboard.client.deploy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.Client;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Partitions;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -24,15 +24,15 @@ final class JointRuns {
   private final int revision;
   private final long timeoutMillis;
 
-  private JointRuns(Client client, SpaceSpec present) {
+  private JointRuns(ClientContext client, SpaceSpec present) {
     partitions = client.open(present).partitions;
     revision = present.revision();
     timeoutMillis = client.settings.timeoutMillis();
   }
 
   /** Under a program that does not load, no run would end. */
-  static CompletableFuture<Boolean> await(Client client, SpaceSpec present) {
-    return RevisionWait.loadFailures(client, present)
+  static CompletableFuture<Boolean> await(ClientContext client, SpaceSpec present) {
+    return NodeTrials.loadFailures(client, present)
         .thenCompose(failed ->
             failed.contains(true)
                 ? completedFuture(false)

@@ -2,10 +2,11 @@ package blackboard.client.deploy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.Client;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Partitions;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.RefusalCode;
+import blackboard.client.transport.RevisionWait;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -22,7 +23,8 @@ final class LostDeploy {
   private LostDeploy() {}
 
   /** Gives the space's newest revision. The caller's jar may be the only copy of the lost one. */
-  static CompletableFuture<SpaceSpec> restore(Client client, SpaceSpec newest, byte[] callersJar) {
+  static CompletableFuture<SpaceSpec> restore(
+      ClientContext client, SpaceSpec newest, byte[] callersJar) {
     return client
         .onLoop(() ->
             stuckAt(
@@ -74,7 +76,8 @@ final class LostDeploy {
                 && RefusalCode.NEEDS_DEPLOY.isMeantBy(stats.code(), stats.waitsFor(), level));
   }
 
-  private static CompletableFuture<SpaceSpec> save(Client client, SpaceSpec newest, byte[] jar) {
+  private static CompletableFuture<SpaceSpec> save(
+      ClientContext client, SpaceSpec newest, byte[] jar) {
     return LostLayouts.addTo(client, newest)
         .thenCompose(whole -> client.define(whole, jar))
         .thenCompose(

@@ -4,12 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.Client;
 import blackboard.client.Internal;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.RevisionWait;
 import blackboard.program.Layout;
-import blackboard.program.ProgramException;
+import blackboard.program.error.ProgramException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -28,7 +29,7 @@ public final class LostLayouts {
   private LostLayouts() {}
 
   /** A revision with all that its partitions know, which is itself unless a loss was accepted. */
-  public static CompletableFuture<SpaceSpec> addTo(Client client, SpaceSpec spec) {
+  public static CompletableFuture<SpaceSpec> addTo(ClientContext client, SpaceSpec spec) {
     return client
         .map()
         .thenCompose(map ->
@@ -39,7 +40,7 @@ public final class LostLayouts {
                     .thenApplyAsync(running -> joined(spec, running), client.background));
   }
 
-  private static CompletableFuture<List<SpaceSpec>> askAll(Client client, SpaceSpec spec) {
+  private static CompletableFuture<List<SpaceSpec>> askAll(ClientContext client, SpaceSpec spec) {
     Partitions partitions = client.open(spec).partitions;
     long millis = client.settings.timeoutMillis();
     return partitions
@@ -65,7 +66,7 @@ public final class LostLayouts {
    * Saves what was lost, as a revision of the present program, in which it counts as left out.
    * Gives the space's newest revision.
    */
-  static CompletableFuture<SpaceSpec> restore(Client client, SpaceSpec present) {
+  static CompletableFuture<SpaceSpec> restore(ClientContext client, SpaceSpec present) {
     return addTo(client, present)
         .thenCompose(whole ->
             Arrays.equals(whole.layout(), present.layout())
@@ -73,7 +74,7 @@ public final class LostLayouts {
                 : client.jar(present).thenCompose(jar -> save(client, whole, jar)));
   }
 
-  static CompletableFuture<SpaceSpec> save(Client client, SpaceSpec whole, byte[] jar) {
+  static CompletableFuture<SpaceSpec> save(ClientContext client, SpaceSpec whole, byte[] jar) {
     return client
         .change(token ->
             new ControlRequest.UpgradeSpace(

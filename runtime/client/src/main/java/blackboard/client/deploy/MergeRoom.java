@@ -2,7 +2,7 @@ package blackboard.client.deploy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.Client;
+import blackboard.client.context.ClientContext;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.control.NodeRequest;
@@ -34,7 +34,7 @@ final class MergeRoom {
 
   /** The new program's tasks are charged before the merges begin, so those must fit as well. */
   CompletableFuture<?> reserve(
-      Client client, SpaceSpec held, Supplier<CompletableFuture<List<Long>>> taskGrowths) {
+      ClientContext client, SpaceSpec held, Supplier<CompletableFuture<List<Long>>> taskGrowths) {
     Map<Integer, Long> growths =
         trials.entrySet().stream()
             .collect(

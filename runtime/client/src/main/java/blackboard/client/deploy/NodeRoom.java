@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.Client;
 import blackboard.client.Internal;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Futures;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
@@ -32,7 +32,7 @@ public final class NodeRoom {
    *
    * @param asked how many partitions, or 0 for the default
    */
-  public static CompletableFuture<?> forPartitions(Client client, int asked, int replicas) {
+  public static CompletableFuture<?> forPartitions(ClientContext client, int asked, int replicas) {
     return client
         .currentMap()
         .thenCompose(map -> {
@@ -65,7 +65,7 @@ public final class NodeRoom {
 
   /** For a new program's tasks, which may take the reserve. */
   static CompletableFuture<?> forTasks(
-      Client client, ClusterMap map, ToLongFunction<NodeStatus> addedBytes, String remedy) {
+      ClientContext client, ClusterMap map, ToLongFunction<NodeStatus> addedBytes, String remedy) {
     return check(
         client,
         map,
@@ -77,7 +77,7 @@ public final class NodeRoom {
 
   /** For a program with a new index, which is built only within the quota. */
   static CompletableFuture<?> forIndexes(
-      Client client, ClusterMap map, ToLongFunction<NodeStatus> addedBytes) {
+      ClientContext client, ClusterMap map, ToLongFunction<NodeStatus> addedBytes) {
     return check(
         client,
         map,
@@ -89,7 +89,11 @@ public final class NodeRoom {
 
   /** Has every node set aside the room for growth that must leave the reserve. */
   static CompletableFuture<?> reserve(
-      Client client, ClusterMap map, NodeRequest.Reserve request, String what, String remedy) {
+      ClientContext client,
+      ClusterMap map,
+      NodeRequest.Reserve request,
+      String what,
+      String remedy) {
     return askAll(
         client,
         map,
@@ -125,7 +129,7 @@ public final class NodeRoom {
   }
 
   private static CompletableFuture<?> check(
-      Client client,
+      ClientContext client,
       ClusterMap map,
       ToLongFunction<NodeStatus> addedBytes,
       ToLongFunction<NodeStatus> freeBytes,
@@ -145,7 +149,10 @@ public final class NodeRoom {
   }
 
   private static CompletableFuture<?> askAll(
-      Client client, ClusterMap map, NodeRequest request, BiConsumer<Integer, NodeReply> judge) {
+      ClientContext client,
+      ClusterMap map,
+      NodeRequest request,
+      BiConsumer<Integer, NodeReply> judge) {
     return Futures.all(
         map.members().stream()
             .filter(member -> map.isUp(member.id()))

@@ -2,7 +2,7 @@ package blackboard.client.deploy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.Client;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.program.Schema;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * partition or node that does not answer is passed over, and tuples may come meanwhile: a leader
  * whose tasks do not fit then waits and says so.
  */
-record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
+record ProgramRoom(ClientContext client, SpaceSpec spec, Schema present, Schema next) {
   private static final long PATIENCE_MILLIS = 5000;
 
   CompletableFuture<?> check() {

@@ -8,7 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.idempotency.FirstUses.Seen;
 import blackboard.client.transport.Futures;
 import blackboard.wire.space.FirstUse;

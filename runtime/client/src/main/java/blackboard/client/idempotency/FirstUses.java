@@ -3,14 +3,15 @@ package blackboard.client.idempotency;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.context.CallContext;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Outages;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.Router;
+import blackboard.client.typing.CallContent;
 import blackboard.client.writes.Writes;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -88,10 +89,10 @@ final class FirstUses {
   private final long timeoutMillis;
   private final int lastRevision;
 
-  FirstUses(AsyncSpace space, String key, long begunMillis, int lastRevision) {
+  FirstUses(CallContext space, String key, long begunMillis, int lastRevision) {
     this.lastRevision = lastRevision;
     partitions = space.open.partitions;
-    session = new Replay.Content("key").add(key).finish();
+    session = new CallContent("key").add(key).finish();
     home = partitions.home(session);
     homeAlone = space.types().schema.inRuns();
     this.begunMillis = begunMillis;

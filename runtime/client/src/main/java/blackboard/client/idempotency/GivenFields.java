@@ -1,7 +1,8 @@
 package blackboard.client.idempotency;
 
+import blackboard.client.typing.CallContent;
 import blackboard.client.typing.Types;
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.WriteBatch;
 import blackboard.program.AddedFields;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Tuple;
@@ -68,7 +69,7 @@ final class GivenFields {
 
   private int mark(WriteBatch placed, IntUnaryOperator count) {
     if (tuples.isEmpty()) return NO_MARK;
-    var hash = new Replay.Content("fields");
+    var hash = new CallContent("fields");
     int[] order = placed.indexesByPiece();
     for (int at = 0; at < order.length; at++) {
       int index = order[at];

@@ -3,23 +3,26 @@ package blackboard.client.idempotency;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Client;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.ClientContext;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.context.PastPrograms;
 import blackboard.client.idempotency.EarlierAttempts.Attempt;
 import blackboard.client.idempotency.FirstUses.Anchor;
 import blackboard.client.idempotency.FirstUses.Seen;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.typing.CallContent;
 import blackboard.client.typing.Types;
 import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -34,8 +37,14 @@ import java.util.function.ToIntFunction;
  *
  * @param lastRevision a partition that is past it refuses to note the key's use
  */
-public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int lastRevision) {
-  public IdempotentCall(AsyncSpace space, String key, long begunMillis) {
+public record IdempotentCall(CallContext space, String key, long begunMillis, int lastRevision) {
+  /** A call that begins now, if there is an idempotency key. */
+  public static Optional<IdempotentCall> of(CallContext space) {
+    return space.idempotencyKey.map(
+        key -> new IdempotentCall(space, key, space.open.partitions.millis()));
+  }
+
+  public IdempotentCall(CallContext space, String key, long begunMillis) {
     this(space, key, begunMillis, Request.Write.UNFENCED);
   }
 
@@ -52,7 +61,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
    * @param others the forms that it may have had under another program, the truest last
    */
   public record Forms<F>(
-      Function<F, Replay.Content> content,
+      Function<F, CallContent> content,
       Function<F, OptionalInt> anchor,
       ToIntFunction<F> cut,
       Function<F, List<Trace>> traces,
@@ -87,9 +96,9 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
 
   /** For a call that is the same under every program. */
   public <T> CompletableFuture<T> run(
-      Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
+      CallContent content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
     // The cut tells its use from one that has no place.
-    var forms = new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 1, _ -> List.of(), List.of());
+    var forms = new Forms<CallContent>(it -> it, _ -> anchor, _ -> 1, _ -> List.of(), List.of());
     return run(
         FirstUse.ANY_PROGRAM,
         Request.Write.UNFENCED,
@@ -237,7 +246,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
 
   private <F> CompletableFuture<F> asFirstMade(
       KeyUse first, Forms<F> forms, Supplier<Refused> ifNone) {
-    Client client = space.open.client;
+    ClientContext client = space.open.client;
     return programOf(first)
         .thenApplyAsync(
             program ->

@@ -4,12 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.OpenSpace;
-import blackboard.client.TupleSource;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.context.PastPrograms;
 import blackboard.client.idempotency.IdempotentCall.Forms;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.WriteBatch;
 import blackboard.wire.space.Request;
 import java.util.List;
 import java.util.Optional;

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.Client;
 import blackboard.client.Saved;
+import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Futures;
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.WriteBatch;
 import blackboard.client.writes.Writes;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -83,7 +83,7 @@ final class PieceSender {
   }
 
   private CompletableFuture<Long> move(WriteBatch.Piece piece) {
-    Client client = call.space().open.client;
+    ClientContext client = call.space().open.client;
     IdempotentCall part =
         call.part("piece %d of partition %d".formatted(piece.sequence, piece.partition));
     return CompletableFuture.supplyAsync(

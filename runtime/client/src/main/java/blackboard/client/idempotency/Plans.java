@@ -2,7 +2,7 @@ package blackboard.client.idempotency;
 
 import static java.util.stream.Collectors.toMap;
 
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.WriteBatch;
 import blackboard.wire.space.WritePlan;
 import java.util.ArrayList;
 import java.util.Arrays;

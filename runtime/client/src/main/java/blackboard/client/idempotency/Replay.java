@@ -1,22 +1,15 @@
 package blackboard.client.idempotency;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
-import blackboard.wire.Digests;
-import blackboard.wire.codec.Output;
-import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
-import blackboard.wire.space.Tuple;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,57 +56,6 @@ public final class Replay {
     this.home = home;
     this.begunMillis = begunMillis;
     endMillis = begunMillis + Timings.RETRY_CHANGE_MILLIS;
-  }
-
-  /** Hashes what a call asks. */
-  public static final class Content {
-    private final MessageDigest digest = Digests.sha256();
-    private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
-
-    public Content(String verb) {
-      add(verb);
-    }
-
-    public Content add(long value) {
-      digest.update(number.putLong(0, value).array());
-      return this;
-    }
-
-    public Content add(String text) {
-      if (!Output.canSpell(text)) {
-        // No length is negative, so this is no other text's beginning.
-        add(~text.length());
-        text.chars().forEach(this::add);
-        return this;
-      }
-      byte[] bytes = text.getBytes(UTF_8);
-      return add(bytes, bytes.length);
-    }
-
-    Content add(byte[] bytes, int length) {
-      add(length);
-      digest.update(bytes, 0, length);
-      return this;
-    }
-
-    public Content add(Tuple tuple) {
-      return add(tuple.type()).add(tuple.bytes(), stableLength(tuple));
-    }
-
-    public Key finish() {
-      var hash = ByteBuffer.wrap(digest.digest());
-      return new Key(hash.getLong(), hash.getLong());
-    }
-  }
-
-  /**
-   * A tuple's length without its trailing zeros. A field added by an upgrade defaults to zeros, so
-   * this is the same for a call that is repeated across one.
-   */
-  public static int stableLength(Tuple tuple) {
-    int length = tuple.bytes().length;
-    while (length > 0 && tuple.bytes()[length - 1] == 0) length--;
-    return length;
   }
 
   /** The use of the key that the call goes on with. */

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.OpenSpace;
-import blackboard.client.ReplyRoom;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
 import blackboard.program.AddedFields;

@@ -1,6 +1,6 @@
 package blackboard.client.mirror;
 
-import blackboard.client.OpenSpace;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
 import blackboard.wire.space.KeyRanges;
 import blackboard.wire.space.Reply;

@@ -3,13 +3,13 @@ package blackboard.client.parked;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.context.Typing;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
-import blackboard.client.typing.Typing;
 import blackboard.program.Discards;
 import blackboard.program.Schema;
 import blackboard.wire.space.Reply;
@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  *
  * @param own the caller's types, which may be of any revision
  */
-record DiscardCheck(AsyncSpace space, Types own) {
+record DiscardCheck(CallContext space, Types own) {
   /** The deployed program, no older than what any of these partitions runs. */
   CompletableFuture<Types> deployedAt(IntStream partitions) {
     return Futures.all(partitions.mapToObj(this::revisionAt).toList())

@@ -3,10 +3,10 @@ package blackboard.client.parked;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.context.CallContext;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Retries and discards parked tasks. */
 public final class Unparking {
 
-  private final AsyncSpace space;
+  private final CallContext space;
   private final Partitions partitions;
   private final Types types;
   private final DiscardCheck check;
@@ -40,7 +40,7 @@ public final class Unparking {
   /** All parts of the call wait for the same one. */
   private @Nullable CompletableFuture<Reply.Version> freshRun;
 
-  public Unparking(AsyncSpace space, Types types) {
+  public Unparking(CallContext space, Types types) {
     this.space = space;
     this.partitions = space.open.partitions;
     this.types = types;
@@ -207,7 +207,8 @@ public final class Unparking {
   /** A later tier acts at its own next run, but keeps confirmed writes for the first tier's. */
   private CompletableFuture<?> afterEarlierWrites(int partition) {
     if (table.tierOf(partition) == 0) return completedFuture(true);
-    if (freshRun == null) freshRun = space.freshVersion();
+    if (freshRun == null)
+      freshRun = space.open.client.onLoop(() -> space.open.reads.fresh(space.timeoutMillis));
     return freshRun;
   }
 }

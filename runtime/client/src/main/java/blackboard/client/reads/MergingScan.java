@@ -2,9 +2,9 @@ package blackboard.client.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.ReplyRoom;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.program.Ordering;
 import blackboard.wire.space.Found;

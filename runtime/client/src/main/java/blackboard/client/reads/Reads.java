@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.ReplyRoom;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Position;
@@ -326,7 +326,7 @@ public final class Reads {
   }
 
   /** A page of a version that the caller holds. The caller has room for it already. */
-  CompletableFuture<Slice> heldPage(
+  public CompletableFuture<Slice> heldPage(
       ResolvedMatch search,
       long version,
       Optional<Tokens.ScanCursor> from,

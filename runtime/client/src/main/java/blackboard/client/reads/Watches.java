@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.ReplyRoom;
 import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

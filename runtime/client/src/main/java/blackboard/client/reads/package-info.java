@@ -1,4 +1,4 @@
-/** The verbs that change nothing: scans, counts, watches, queries and inspections. */
+/** The verbs that change nothing: scans, counts and watches. */
 @NullMarked
 package blackboard.client.reads;
 

@@ -6,7 +6,8 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Internal;
 import blackboard.client.Leased;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.context.OpenTakes;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Decoding;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * idempotency key they stay where a repeat of the call finds them.
  */
 @Internal
-public final class Handover<T> {
+public final class Handover<T> implements OpenTakes.Undecided {
   /** What follows a return. */
   private enum Then {
     GO_ON,
@@ -272,5 +273,10 @@ public final class Handover<T> {
     }
     var held = new Tokens.Leasehold(space.partitions.space, it.taken().leases().get(index));
     return new Leased<>(tuple, Tokens.write(held, space.partitions), it.deliveries().get(index));
+  }
+
+  @Override
+  public void hurry() {
+    hurried.complete(true);
   }
 }

@@ -2,13 +2,13 @@ package blackboard.client.takes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.context.Typing;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Decoding;
 import blackboard.client.typing.Types;
-import blackboard.client.typing.Typing;
 import blackboard.program.Layout;
 import blackboard.wire.codec.PlainRecords;
 import blackboard.wire.space.Fit;
@@ -92,7 +92,7 @@ record Screening(
         expectsRefusals
             ? Math.min(SPARE_TUPLES + order.fit().refusedCount(), MOST_SPARE_TUPLES)
             : 0;
-    int most = Math.min(order.most() + spare, AsyncSpace.MAX_PAGE);
+    int most = Math.min(order.most() + spare, CallContext.MAX_PAGE);
     return space
         .reads
         .peek(partition, order.search(), most, true, 0, order.timeoutMillis() / 2)

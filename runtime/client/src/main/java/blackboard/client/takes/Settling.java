@@ -2,18 +2,19 @@ package blackboard.client.takes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Completion;
+import blackboard.client.context.CallContext;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.typing.CallContent;
 import blackboard.client.typing.Types;
-import blackboard.client.writes.WriteBatch;
+import blackboard.client.typing.WriteBatch;
 import blackboard.client.writes.Writes;
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Output;
@@ -49,7 +50,7 @@ public final class Settling {
     final int partition;
     final List<String> names = new ArrayList<>();
     final List<Request.Completion> completions = new ArrayList<>();
-    final Replay.Content content = new Replay.Content("complete");
+    final CallContent content = new CallContent("complete");
     long bytes;
     int items;
     private @Nullable Key session;
@@ -180,7 +181,7 @@ public final class Settling {
    *
    * @param revision as for {@link Writes#beginBy}, or none
    */
-  public CompletableFuture<List<String>> complete(int revision, AsyncSpace caller) {
+  public CompletableFuture<List<String>> complete(int revision, CallContext caller) {
     int last = hasOutputs() ? revision : Request.Write.UNFENCED;
     return completeUpTo(last, caller)
         .exceptionallyCompose(failure ->
@@ -191,7 +192,7 @@ public final class Settling {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<List<String>> completeUpTo(int lastRevision, AsyncSpace caller) {
+  private CompletableFuture<List<String>> completeUpTo(int lastRevision, CallContext caller) {
     return lapsed(piece ->
         byContent(
             piece,
@@ -244,7 +245,7 @@ public final class Settling {
 
   /** On the loop thread. */
   public CompletableFuture<List<String>> renew(
-      long millis, Optional<Replay> replay, AsyncSpace caller) {
+      long millis, Optional<Replay> replay, CallContext caller) {
     long timeoutMillis = caller.timeoutMillis;
     return lapsed(piece -> {
       List<Lease> leases = piece.completions.stream().map(Request.Completion::lease).toList();

@@ -1,6 +1,6 @@
 package blackboard.client.takes;
 
-import blackboard.client.OpenSpace;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.ResolvedMatch;

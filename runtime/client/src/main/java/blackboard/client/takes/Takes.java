@@ -3,24 +3,25 @@ package blackboard.client.takes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.OpenSpace;
-import blackboard.client.ReplyRoom;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.ClientContext;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.context.PastPrograms;
+import blackboard.client.context.Typing;
 import blackboard.client.idempotency.IdempotentCall;
-import blackboard.client.idempotency.PastPrograms;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.idempotency.Trace;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.ReplyRoom;
+import blackboard.client.typing.CallContent;
 import blackboard.client.typing.Decoding;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
-import blackboard.client.typing.Typing;
 import blackboard.program.AddedFields;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Fit;
@@ -43,7 +44,7 @@ import java.util.function.Supplier;
  * @param keyed whether the call has an idempotency key
  */
 public record Takes<T extends Record>(
-    AsyncSpace space, Typing typing, boolean keyed, Match<T> match) {
+    CallContext space, Typing typing, boolean keyed, Match<T> match) {
   /** How many tuples are tried on the record at once, after it has refused one. */
   private static final int SCREENED = 1000;
 
@@ -103,7 +104,7 @@ public record Takes<T extends Record>(
     space.open.client.takes.start(
         caller,
         () -> {
-          long leaseMillis = lease.map(AsyncSpace::leaseMillis).orElse(0L);
+          long leaseMillis = lease.map(CallContext::leaseMillis).orElse(0L);
           if (lease.isPresent() && leaseMillis < 1) {
             throw new Refused(Reason.INVALID, "a lease lasts at least a millisecond");
           }
@@ -114,7 +115,7 @@ public record Takes<T extends Record>(
               typing.typed(types -> completedFuture(ordering.apply(types))),
               it -> calling.apply(it.getKey()).take(it.getValue()),
               failure ->
-                  keyedCall(AsyncSpace.millis(wait) + space.timeoutMillis)
+                  keyedCall(CallContext.millis(wait) + space.timeoutMillis)
                       .map(call ->
                           call.repeatIfRefused(
                               failure,
@@ -126,14 +127,13 @@ public record Takes<T extends Record>(
   }
 
   private Optional<IdempotentCall> keyedCall(long patienceMillis) {
-    return space.within(Duration.ofMillis(patienceMillis)).keyed();
+    return IdempotentCall.of(space.within(Duration.ofMillis(patienceMillis)));
   }
 
   private static <F> IdempotentCall.Forms<F> forms(
       int most, long leaseMillis, Function<F, ResolvedMatch> search, Function<Types, F> under) {
     return new IdempotentCall.Forms<>(
-        search.andThen(
-            it -> new Replay.Content("take").add(it.identity()).add(most).add(leaseMillis)),
+        search.andThen(it -> new CallContent("take").add(it.identity()).add(most).add(leaseMillis)),
         search.andThen(
             it -> it.inOnePartition() ? OptionalInt.of(it.first()) : OptionalInt.empty()),
         _ -> 0,
@@ -142,7 +142,7 @@ public record Takes<T extends Record>(
   }
 
   private Taking.Order order(Types types, int most, long leaseMillis, Duration wait) {
-    AsyncSpace.requireCount(most);
+    CallContext.requireCount(most);
     ResolvedMatch search = types.search(match);
     int fields =
         typing.followsUpgrades(match) ? Fit.ALL_FIELDS : types.bind(match).stored().count();
@@ -158,7 +158,7 @@ public record Takes<T extends Record>(
         Optional.empty(),
         types.schema.inRuns(),
         Taking.Order.needsSnapshot(types, match, search),
-        AsyncSpace.millis(wait),
+        CallContext.millis(wait),
         space.timeoutMillis);
   }
 
@@ -182,7 +182,7 @@ public record Takes<T extends Record>(
       this.types = types;
       this.caller = caller;
       this.give = give;
-      patienceMillis = AsyncSpace.millis(wait) + space.timeoutMillis;
+      patienceMillis = CallContext.millis(wait) + space.timeoutMillis;
     }
 
     CompletableFuture<Boolean> take(Taking.Order order) {
@@ -335,7 +335,7 @@ public record Takes<T extends Record>(
     /** With the call's own program, or else the newest that can hold the tuples. */
     private CompletableFuture<Optional<Decoding.Decoded<T>>> decodeAsEarlier(
         Taking.Order order, List<byte[]> tuples) {
-      Client client = space.open.client;
+      ClientContext client = space.open.client;
       return CompletableFuture.supplyAsync(
               () -> firstWhole(List.of(types), order, tuples), client.background)
           .thenCompose(own ->

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
-import blackboard.client.ReplyRoom;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Output;
@@ -54,7 +54,7 @@ public final class Decoding {
     return decode(types.bind(match), match.resultType, encoded, false, room);
   }
 
-  static <T extends Record> CompletableFuture<Decoded<T>> with(
+  public static <T extends Record> CompletableFuture<Decoded<T>> with(
       Types types, Match<T> match, List<byte[]> encoded, ReplyRoom room, Executor background) {
     return start(types, match, encoded, false, room, background);
   }
@@ -63,7 +63,7 @@ public final class Decoding {
    * For a caller that gets the program's own records. An upgrade may have come while it waited, so
    * a tuple that does not fit them is decoded again by the newest program.
    */
-  static <T extends Record> CompletableFuture<Decoded<T>> whole(
+  public static <T extends Record> CompletableFuture<Decoded<T>> whole(
       Types types,
       Match<T> match,
       List<byte[]> encoded,

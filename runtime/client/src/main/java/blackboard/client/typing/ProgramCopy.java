@@ -81,7 +81,7 @@ public final class ProgramCopy {
   }
 
   /** The newest that has been made. A space is handed out only once there is one. */
-  Types last() {
+  public Types last() {
     return Objects.requireNonNull(last);
   }
 }

@@ -8,6 +8,7 @@ import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.wire.Envelope;
@@ -49,7 +50,7 @@ public class RouterTest {
           new SplittableRandom(1),
           nodes,
           Programs::load,
-          Client.Settings.DEFAULT);
+          ClientSettings.DEFAULT);
 
   /** Each node answers everything at the time it wakes, and sends calls on to the leader. */
   private static final class Nodes implements Network {

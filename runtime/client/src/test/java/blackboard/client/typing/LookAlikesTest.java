@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.BlackboardException;
-import blackboard.client.idempotency.Replay;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,7 +76,7 @@ class LookAlikesTest {
     assertThatThrownBy(() -> LookAlikes.SAME_FIELDS.convert(card, Older.Card.class, "the key"))
         .isInstanceOf(BlackboardException.Refused.class);
     assertThatThrownBy(() -> Types.copies(List.of(card))).hasMessageContaining("surrogate");
-    assertThat(Stream.of("?", "\uD83D", "\uD83C").map(key -> new Replay.Content(key).finish()))
+    assertThat(Stream.of("?", "\uD83D", "\uD83C").map(key -> new CallContent(key).finish()))
         .doesNotHaveDuplicates();
   }
 }

@@ -3,6 +3,7 @@ package blackboard.node.cluster;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.client.transport.Futures;
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
@@ -100,7 +101,7 @@ final class Probe implements AutoCloseable {
   private synchronized Client client() {
     if (connection == null) {
       connection =
-          Blackboard.open(String.join(",", addresses()), credentials, Client.Settings.DEFAULT);
+          Blackboard.open(String.join(",", addresses()), credentials, ClientSettings.DEFAULT);
     }
     known.ifPresent(connection.client()::learn);
     return connection.client();

@@ -2,7 +2,7 @@ package blackboard.node.command;
 
 import blackboard.cli.CredentialsOption;
 import blackboard.client.Blackboard;
-import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.net.Credentials;
 import java.time.Duration;
 import java.util.List;
@@ -33,12 +33,12 @@ public final class ClusterOption {
 
   /** A connection that retries for so long, also while it first looks for the cluster. */
   public Blackboard open(Duration timeout) {
-    Client.Settings usual = Client.Settings.DEFAULT;
+    ClientSettings usual = ClientSettings.DEFAULT;
     long millis = Math.max(LEAST_MILLIS, timeout.toMillis());
     return Blackboard.open(
         cluster,
         credentials(),
-        new Client.Settings(millis, usual.silenceMillis(), usual.pendingBytes()));
+        new ClientSettings(millis, usual.silenceMillis(), usual.pendingBytes()));
   }
 
   public Optional<Credentials> credentials() {

@@ -12,7 +12,7 @@ import blackboard.client.Progress;
 import blackboard.client.Saved;
 import blackboard.client.Scan;
 import blackboard.client.Space;
-import blackboard.client.TupleSource;
+import blackboard.client.idempotency.TupleSource;
 import blackboard.client.takes.Handover;
 import blackboard.node.command.CommandException;
 import blackboard.program.Schema;

@@ -3,7 +3,7 @@ package blackboard.node.data;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Completion;
-import blackboard.client.CompletionSource;
+import blackboard.client.takes.CompletionSource;
 import blackboard.program.Schema;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;

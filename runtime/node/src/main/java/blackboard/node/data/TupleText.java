@@ -1,6 +1,6 @@
 package blackboard.node.data;
 
-import blackboard.client.TupleSource;
+import blackboard.client.idempotency.TupleSource;
 import blackboard.program.Schema;
 import blackboard.wire.Digests;
 import java.io.IOException;

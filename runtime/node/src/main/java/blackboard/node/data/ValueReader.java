@@ -1,6 +1,6 @@
 package blackboard.node.data;
 
-import blackboard.client.ReplyRoom;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.Prefix;
 import blackboard.program.StoredFields;
 import blackboard.program.TupleType;

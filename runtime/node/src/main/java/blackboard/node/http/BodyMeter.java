@@ -1,7 +1,7 @@
 package blackboard.node.http;
 
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.ReplyRoom;
+import blackboard.client.transport.ReplyRoom;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;

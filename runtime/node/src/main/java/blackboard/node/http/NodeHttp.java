@@ -4,7 +4,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.core.agent.Readings;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
@@ -81,9 +81,9 @@ public final class NodeHttp implements AutoCloseable {
       throws IOException {
     this.capacity = capacity;
     rationing = new Rationing(capacity.memory(), TIMEOUT);
-    var usual = Client.Settings.DEFAULT;
+    var usual = ClientSettings.DEFAULT;
     var settings =
-        new Client.Settings(
+        new ClientSettings(
             TIMEOUT.toMillis(),
             usual.silenceMillis(),
             Math.min(usual.pendingBytes(), HEAP_BYTES / 16),

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Completion;
-import blackboard.client.CompletionSource;
 import blackboard.client.Match;
-import blackboard.client.TupleSource;
+import blackboard.client.idempotency.TupleSource;
+import blackboard.client.takes.CompletionSource;
 import blackboard.node.data.Documents;
 import blackboard.node.data.OrderText;
 import blackboard.node.data.TupleJson;

@@ -4,10 +4,10 @@ import static blackboard.node.data.Documents.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import blackboard.client.CompletionSource;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Page;
+import blackboard.client.takes.CompletionSource;
 import blackboard.node.data.Documents;
 import blackboard.node.data.LeaseJson;
 import blackboard.node.data.TupleJson;

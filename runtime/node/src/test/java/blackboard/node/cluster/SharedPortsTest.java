@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import blackboard.client.Blackboard;
-import blackboard.client.Client;
 import blackboard.client.LocalFolder;
+import blackboard.client.context.ClientSettings;
 import blackboard.node.Ran;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +50,7 @@ class SharedPortsTest {
     assertThat(exit(cluster, "can-stop", "2")).isNotZero();
     assertThat(Ran.on(cluster, Stream.of("cluster", "status", "--json")).out())
         .doesNotContainPattern("\"healthy\" ?: ?true");
-    try (var client = Blackboard.open("" + cluster, Optional.empty(), Client.Settings.DEFAULT)) {
+    try (var client = Blackboard.open("" + cluster, Optional.empty(), ClientSettings.DEFAULT)) {
       assertThat(client.client().map(Duration.ofSeconds(1))).failsWithin(Duration.ofMinutes(1));
     }
   }
@@ -124,7 +124,7 @@ class SharedPortsTest {
     var options = new LocalCluster.Options(1, port, 480L << 20, 2);
     made.add(LocalCluster.create(folder.resolve("a"), options, _ -> {}));
     String path = made.getLast().path().toString();
-    try (var early = Blackboard.open(path, Optional.empty(), Client.Settings.DEFAULT)) {
+    try (var early = Blackboard.open(path, Optional.empty(), ClientSettings.DEFAULT)) {
       assertThat(early.client().map(Duration.ZERO)).failsWithin(Duration.ofMinutes(1));
       made.getLast().up();
 

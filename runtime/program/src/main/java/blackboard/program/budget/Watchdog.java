@@ -1,6 +1,5 @@
 package blackboard.program.budget;
 
-import blackboard.program.ProgramLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package blackboard.program.bytecode;
 
-import blackboard.program.Checks;
+import blackboard.program.budget.Checks;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;

@@ -1,10 +1,7 @@
 package blackboard.program.bytecode;
 
-import blackboard.program.Checks;
-import blackboard.program.Declarations;
-import blackboard.program.ProgramLoader;
-import blackboard.program.RuleDraft;
-import blackboard.program.TupleType;
+import blackboard.program.budget.Checks;
+import blackboard.program.budget.ProgramLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,18 +30,18 @@ public record LambdaSite(Class<?> caller, String method, String descriptor, int 
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   private static final Set<String> TAKE_FUNCTIONS = Set.of("when", "take", "merge", "table");
-  private static final Set<Class<?>> OURS =
-      Set.of(LambdaSite.class, Declarations.class, RuleDraft.class, TupleType.class);
 
   /** The code of a function. Its own parameters come after what it has captured. */
   public record Code(DirectMethodHandleDesc method, CodeModel body) {}
 
-  public static LambdaSite here() {
+  /** The innermost call on this thread's stack that none of these classes has made. */
+  public static LambdaSite outside(Set<Class<?>> ours) {
     StackWalker.StackFrame frame =
         STACK
             .walk(frames ->
                 frames
-                    .filter(it -> !OURS.contains(it.getDeclaringClass().getNestHost()))
+                    .skip(1)
+                    .filter(it -> !ours.contains(it.getDeclaringClass().getNestHost()))
                     .findFirst())
             .orElseThrow();
     return new LambdaSite(

@@ -1,7 +1,6 @@
 package blackboard.program.bytecode;
 
-import blackboard.program.ProgramException;
-import blackboard.program.ProgramJar;
+import blackboard.program.error.ProgramException;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
@@ -37,9 +36,12 @@ import java.util.regex.Pattern;
  * checked or loaded, so a program can share a jar, or a file, with the client that feeds it.
  */
 public final class ProgramCode {
+  /** The manifest attribute that names the program, in a jar that holds several. */
+  public static final String PROGRAM_ATTRIBUTE = "Blackboard-Program";
+
   private static final String PROGRAM = "blackboard/api/Program";
   private static final List<String> PROVIDED =
-      List.of("java/", "blackboard/api/", "blackboard/program/Checks");
+      List.of("java/", "blackboard/api/", "blackboard/program/budget/Checks");
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
 
   private final String main;
@@ -83,8 +85,7 @@ public final class ProgramCode {
     } else if (programs.size() > 1) {
       throw new ProgramException(
           "there are several programs, %s; keep one, or name it in the jar's manifest as %s"
-              .formatted(
-                  String.join(" and ", programs).replace('/', '.'), ProgramJar.PROGRAM_ATTRIBUTE));
+              .formatted(String.join(" and ", programs).replace('/', '.'), PROGRAM_ATTRIBUTE));
     }
     return new ProgramCode(programs.getFirst(), source, earlyEdition);
   }

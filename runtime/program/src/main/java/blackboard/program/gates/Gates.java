@@ -1,8 +1,5 @@
 package blackboard.program.gates;
 
-import blackboard.program.InputDef;
-import blackboard.program.InputDef.Kind;
-import blackboard.program.Suits;
 import blackboard.program.bytecode.LambdaSite;
 import blackboard.program.gates.Term.Fact;
 import blackboard.program.gates.Term.Known;
@@ -19,13 +16,24 @@ public final class Gates {
   /** A call of {@code when}, after so many inputs. */
   public record Guard(LambdaSite site, int inputCount) {}
 
+  /** What a rule's tests see of one input. */
+  public enum Kind {
+    TUPLE,
+    EXISTING_ROW,
+    SLOT,
+    SEVERAL
+  }
+
+  /** An input, and where the program wrote its own test, if it has one. */
+  public record Input(Kind kind, Optional<LambdaSite> suits) {}
+
   private record Sides(UnaryOperator<Object> trigger, UnaryOperator<Object> tuple) {}
 
-  private final List<InputDef> inputs;
+  private final List<Input> inputs;
   private final List<Guard> guards;
   private volatile @Nullable List<Optional<Gate>> gates;
 
-  public Gates(List<InputDef> inputs, List<Guard> guards) {
+  public Gates(List<Input> inputs, List<Guard> guards) {
     this.inputs = List.copyOf(inputs);
     this.guards = List.copyOf(guards);
   }
@@ -53,13 +61,14 @@ public final class Gates {
     for (int i = 0; i < inputs.size(); i++) {
       arguments.add(
           switch (inputs.get(i).kind()) {
-            case TAKE, READ -> new Known(i, tuple -> tuple);
-            case EXISTING, SLOT -> new Term.SlotOf(i);
-            case TAKE_ANY, GATHER, ALL, ROWS -> Term.UNKNOWN;
+            case TUPLE -> new Known(i, tuple -> tuple);
+            case EXISTING_ROW, SLOT -> new Term.SlotOf(i);
+            case SEVERAL -> Term.UNKNOWN;
           });
-      if (inputs.get(i).suits() instanceof Suits suits) {
+      Optional<LambdaSite> suits = inputs.get(i).suits();
+      if (suits.isPresent()) {
         facts.addAll(
-            TestReader.read(suits.site(), List.of(arguments.getFirst(), arguments.getLast())));
+            TestReader.read(suits.get(), List.of(arguments.getFirst(), arguments.getLast())));
       }
     }
     for (Guard guard : guards) {
@@ -98,7 +107,7 @@ public final class Gates {
         return Optional.of(ordered.getFirst());
       }
     }
-    return kind == Kind.TAKE || kind == Kind.READ ? Optional.of(Gate.ANY_TUPLE) : Optional.empty();
+    return kind == Kind.TUPLE ? Optional.of(Gate.ANY_TUPLE) : Optional.empty();
   }
 
   private static Optional<Sides> sides(Term one, int source, Term other, int input) {

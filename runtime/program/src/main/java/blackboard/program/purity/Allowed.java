@@ -1,7 +1,6 @@
 package blackboard.program.purity;
 
 import blackboard.program.bytecode.MemberRef;
-import blackboard.program.standins.SteadyMap;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -76,7 +75,7 @@ final class Allowed {
     return CLASSES.matcher(nested < 0 ? internalName : internalName.substring(0, nested)).matches();
   }
 
-  /** Also refuses the collectors whose maps no {@link SteadyMap} can stand in for. */
+  /** Also refuses the collectors whose maps no {@code SteadyMap} can stand in for. */
   static Optional<String> refusalToDeploy(MemberRef member) {
     return member.owner().equals("java/util/stream/Collectors")
             && member.name().contains("Concurrent")

@@ -1,8 +1,8 @@
 package blackboard.program.purity;
 
-import blackboard.program.ProgramException;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.error.ProgramException;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;

@@ -1,6 +1,6 @@
 package blackboard.program.purity;
 
-import blackboard.program.ProgramLoader;
+import blackboard.program.budget.ProgramLoader;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;

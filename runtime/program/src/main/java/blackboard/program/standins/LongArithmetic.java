@@ -1,7 +1,7 @@
 package blackboard.program.standins;
 
-import blackboard.program.Checks;
 import blackboard.program.budget.Budget;
+import blackboard.program.budget.Checks;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

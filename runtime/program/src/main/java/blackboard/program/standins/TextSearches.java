@@ -1,6 +1,6 @@
 package blackboard.program.standins;
 
-import blackboard.program.Checks;
+import blackboard.program.budget.Checks;
 import java.util.function.IntUnaryOperator;
 
 /**

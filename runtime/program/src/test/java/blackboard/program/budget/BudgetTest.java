@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.program.Lines;
-import blackboard.program.ProgramLoader;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.program.Sources;

@@ -3,8 +3,6 @@ package blackboard.program.budget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.program.Checks;
-import blackboard.program.ProgramLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.program.Lines;
-import blackboard.program.ProgramException;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.program.Sources;
+import blackboard.program.error.ProgramException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -9,6 +9,7 @@ import blackboard.check.Verdict;
 import blackboard.check.Workload;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
+import blackboard.client.context.ClientSettings;
 import blackboard.net.NioNetwork;
 import blackboard.node.command.CommandException;
 import blackboard.program.Programs;
@@ -54,7 +55,7 @@ final class ChaosRounds implements AutoCloseable {
       // The loop is their background too, so that every callback is on the one thread.
       clients.add(
           new Client(
-              loop, addresses, random.split(), loop, Programs::load, Client.Settings.DEFAULT));
+              loop, addresses, random.split(), loop, Programs::load, ClientSettings.DEFAULT));
     }
   }
 

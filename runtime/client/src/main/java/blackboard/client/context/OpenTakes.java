@@ -1,4 +1,4 @@
-package blackboard.client.takes;
+package blackboard.client.context;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -11,9 +11,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A client's takes and leases that may still have a tuple on its way, or one to give back. */
-@SuppressWarnings("UndefinedEquals")
-public // Futures are told apart by identity.
-final class OpenTakes {
+@SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
+public final class OpenTakes {
+  /** The result of a take whose holder has yet to decide what goes back. */
+  public interface Undecided {
+    /** The client is being closed. */
+    void hurry();
+  }
+
   /** Each caller's future, and the one that ends once nothing is left to do for it. */
   private final IdentityHashMap<CompletableFuture<?>, CompletableFuture<?>> open =
       new IdentityHashMap<>();
@@ -21,7 +26,7 @@ final class OpenTakes {
   private boolean stopped;
 
   /** Starts a take, whose failure becomes its caller's. */
-  void start(CompletableFuture<?> caller, Supplier<CompletableFuture<Boolean>> take) {
+  public void start(CompletableFuture<?> caller, Supplier<CompletableFuture<Boolean>> take) {
     var ended = new CompletableFuture<Boolean>();
     Futures.then(ended, caller, _ -> {});
     var _ = ended.whenComplete((_, _) -> remove(caller));
@@ -47,8 +52,8 @@ final class OpenTakes {
     var closed = new Unknown(Reason.UNAVAILABLE, "the client was closed during the call");
     for (CompletableFuture<?> caller : callers) {
       caller.completeExceptionally(closed);
-      if (!caller.isCompletedExceptionally() && caller.join() instanceof Handover<?> held) {
-        held.hurried.complete(true);
+      if (!caller.isCompletedExceptionally() && caller.join() instanceof Undecided held) {
+        held.hurry();
       }
     }
     return Futures.ended(ends);

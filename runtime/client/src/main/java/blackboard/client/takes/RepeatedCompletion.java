@@ -1,15 +1,14 @@
-package blackboard.client.idempotency;
+package blackboard.client.takes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Client;
 import blackboard.client.Completion;
-import blackboard.client.CompletionSource;
-import blackboard.client.takes.Settling;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.ClientContext;
+import blackboard.client.context.PastPrograms;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
 import blackboard.wire.space.Key;
@@ -26,7 +25,7 @@ import java.util.stream.Stream;
  * A completion that may repeat one whose outputs an earlier program accepted, or encoded otherwise.
  * It has no key to name that program, so before it is refused, each of them is tried.
  */
-public record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> text) {
+public record RepeatedCompletion(CallContext space, Optional<CompletionSource> text) {
   /** Completes the text. */
   public CompletableFuture<List<String>> complete() {
     int last = space.lastFor(space.types().spec.revision());
@@ -43,13 +42,27 @@ public record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> te
                   .orElseThrow(() -> refused));
     }
     return space.readAgainIfPassed(
-        last,
-        space.complete(completions, text, last),
-        rest -> new RepeatedCompletion(rest, text).complete());
+        last, complete(completions, last), rest -> new RepeatedCompletion(rest, text).complete());
+  }
+
+  /**
+   * Completes what the program of a revision has made of the text, or else the caller's records.
+   */
+  public CompletableFuture<List<String>> complete(List<Completion> completions, int readBy) {
+    return space.typing.typed(
+        completions,
+        all ->
+            all.stream().map(it -> new Completion(it.lease(), Types.copies(it.outputs()))).toList(),
+        (types, all) -> {
+          Settling settling = Settling.ofCompletions(space.open.partitions, types, all);
+          return space
+              .settingOut(() -> settling.complete(readBy, space))
+              .thenCompose(lapsed -> stillLapsed(lapsed, settling, types));
+        });
   }
 
   /** Leaves out the leases that are over because this very call has completed them before. */
-  public CompletableFuture<List<String>> stillLapsed(
+  private CompletableFuture<List<String>> stillLapsed(
       List<String> lapsed, Settling made, Types own) {
     if (lapsed.isEmpty() || !made.hasOutputs() || own.spec.revision() == 1) {
       return completedFuture(lapsed);
@@ -79,7 +92,7 @@ public record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> te
       Types own,
       Function<Types, Stream<Settling>> forms,
       Function<Settling, CompletableFuture<T>> ask) {
-    Client client = space.open.client;
+    ClientContext client = space.open.client;
     String present = own.spec.program();
     return client
         .onLoop(

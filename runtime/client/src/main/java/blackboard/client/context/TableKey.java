@@ -1,9 +1,10 @@
-package blackboard.client.typing;
+package blackboard.client.context;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
+import blackboard.client.typing.ResolvedMatch;
+import blackboard.client.typing.Types;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Request;
@@ -31,7 +32,7 @@ public record TableKey(ResolvedMatch search, int revision) {
   }
 
   /** The last revision at which this is sure to be the template's key, if there is a last. */
-  public int lastRevision(AsyncSpace space) {
+  public int lastRevision(CallContext space) {
     return search.isConstructed() ? space.lastFor(revision) : Request.Write.UNFENCED;
   }
 

@@ -1,7 +1,6 @@
-package blackboard.program;
+package blackboard.program.budget;
 
 import blackboard.api.Program;
-import blackboard.program.budget.Budget;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -23,11 +22,11 @@ public final class ProgramLoader extends ClassLoader {
       MethodHandles.empty(MethodType.methodType(void.class));
 
   final MutableCallSite checks = new MutableCallSite(NOTHING);
-  final boolean earlyEdition;
+  public final boolean earlyEdition;
   private final Map<String, byte[]> classes;
 
-  /** Whether its code asks {@link blackboard.program.purity.SharedObjects} before some changes. */
-  volatile boolean hasDoubts;
+  /** Whether its code asks {@code SharedObjects} before some changes. */
+  public volatile boolean hasDoubts;
 
   private boolean checking;
 
@@ -57,7 +56,7 @@ public final class ProgramLoader extends ClassLoader {
   }
 
   /** The program's classes, all of which were initialized as it loaded. */
-  List<Class<?>> loadedClasses() {
+  public List<Class<?>> loadedClasses() {
     return classes.keySet().stream()
         .<Class<?>>map(name -> findLoadedClass(name.replace('/', '.')))
         .filter(Objects::nonNull)

@@ -1,11 +1,11 @@
-package blackboard.client.reads;
+package blackboard.client.verbs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Table;
 import blackboard.api.View;
-import blackboard.client.ReplyRoom;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.memory.Account;

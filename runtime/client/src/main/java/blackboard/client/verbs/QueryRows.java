@@ -1,4 +1,4 @@
-package blackboard.client.reads;
+package blackboard.client.verbs;
 
 import blackboard.api.Bag;
 import blackboard.api.Index;
@@ -8,8 +8,10 @@ import blackboard.api.Table;
 import blackboard.api.View;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
-import blackboard.client.ReplyRoom;
 import blackboard.client.mirror.KeyRows;
+import blackboard.client.reads.Reads;
+import blackboard.client.reads.Tokens;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.program.IndexDef;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Key;

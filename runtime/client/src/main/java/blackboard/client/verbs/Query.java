@@ -1,10 +1,10 @@
-package blackboard.client.reads;
+package blackboard.client.verbs;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.OpenSpace;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Answers;
 import blackboard.client.typing.LookAlikes;
@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * One question, answered by running the program's query here, over rows fetched from a snapshot.
  */
 public record Query(
-    AsyncSpace space, Types types, QueryDef definition, Class<?> asked, Object question) {
+    CallContext space, Types types, QueryDef definition, Class<?> asked, Object question) {
   /** Past this a query is weighed, and all that run take turns if they hold too much together. */
   private static final long WORKING_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
-  public static Query of(AsyncSpace space, Types types, Record question) {
+  public static Query of(CallContext space, Types types, Record question) {
     String name = question.getClass().getSimpleName();
     QueryDef definition = types.schema.query(name);
     if (definition == null)

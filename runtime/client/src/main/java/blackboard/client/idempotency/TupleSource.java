@@ -1,5 +1,6 @@
-package blackboard.client;
+package blackboard.client.idempotency;
 
+import blackboard.client.Internal;
 import blackboard.program.Schema;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,18 +1,19 @@
-package blackboard.client.reads;
+package blackboard.client.verbs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Explanation;
 import blackboard.client.Match;
-import blackboard.client.OpenSpace;
 import blackboard.client.Parked;
-import blackboard.client.ReplyRoom;
 import blackboard.client.Step;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.Decoding;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
@@ -38,7 +39,7 @@ public final class Inspection {
   private final long timeoutMillis;
   private final ReplyRoom room;
 
-  public Inspection(AsyncSpace space) {
+  public Inspection(CallContext space) {
     this.open = space.open;
     this.partitions = space.open.partitions;
     this.timeoutMillis = space.timeoutMillis;

@@ -1,25 +1,23 @@
-package blackboard.client;
+package blackboard.client.context;
 
-import blackboard.client.deploy.RevisionWait;
-import blackboard.client.idempotency.PastPrograms;
 import blackboard.client.reads.Hints;
 import blackboard.client.reads.Reads;
 import blackboard.client.reads.Watches;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.RevisionWait;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.writes.CallOrder;
 import blackboard.client.writes.Writes;
 
 /** What one client keeps about one space, whichever classes its callers use for the tuples. */
-@Internal
 public final class OpenSpace {
-  public final Client client;
+  public final ClientContext client;
   public final Partitions partitions;
-  final CallOrder order;
-  final Writes writes;
+  public final CallOrder order;
+  public final Writes writes;
   public final Reads reads;
   public final Hints hints;
-  final Watches watches;
+  public final Watches watches;
 
   /** The deployed program, once somebody has asked for it. */
   public final ProgramCopy downloaded;
@@ -29,7 +27,7 @@ public final class OpenSpace {
   /** Up to this revision, no keyed call can repeat one of 0.3.0 that has moved. On the loop. */
   public int noOldCallsUpTo = 1;
 
-  OpenSpace(Client client, Partitions partitions) {
+  OpenSpace(ClientContext client, Partitions partitions) {
     this.client = client;
     this.partitions = partitions;
     this.order = new CallOrder(partitions.network);

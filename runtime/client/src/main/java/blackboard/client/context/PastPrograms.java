@@ -1,11 +1,10 @@
-package blackboard.client.idempotency;
+package blackboard.client.context;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Client;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ProgramCopy;
@@ -43,7 +42,7 @@ public final class PastPrograms {
 
   private static final long RETRY_MILLIS = 1000;
 
-  private final Client client;
+  private final ClientContext client;
   private final Partitions partitions;
 
   /** By revision. */
@@ -57,20 +56,20 @@ public final class PastPrograms {
 
   private long seenMillis;
 
-  public PastPrograms(Client client, Partitions partitions) {
+  public PastPrograms(ClientContext client, Partitions partitions) {
     this.client = client;
     this.partitions = partitions;
   }
 
   /** The first revision of each, oldest first, as the control group has them now. */
-  CompletableFuture<List<SpaceSpec>> history(long timeoutMillis) {
+  public CompletableFuture<List<SpaceSpec>> history(long timeoutMillis) {
     return client
         .control(new ControlRequest.GetHistory(partitions.space), Duration.ofMillis(timeoutMillis))
         .thenApply(reply -> ((ControlReply.History) reply).known());
   }
 
   /** May complete on any thread. */
-  CompletableFuture<Types> load(SpaceSpec spec, long timeoutMillis) {
+  public CompletableFuture<Types> load(SpaceSpec spec, long timeoutMillis) {
     return insist(() -> load(spec), partitions.millis() + timeoutMillis)
         .exceptionally(failure -> {
           // The refusal of a program says nothing about the call, which may have applied.

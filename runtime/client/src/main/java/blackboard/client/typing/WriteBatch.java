@@ -1,8 +1,6 @@
-package blackboard.client.writes;
+package blackboard.client.typing;
 
 import blackboard.client.Saved;
-import blackboard.client.idempotency.Replay;
-import blackboard.client.typing.Types;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
@@ -37,10 +35,10 @@ public final class WriteBatch {
     public final long sequence;
 
     public final List<Tuple> tuples = new ArrayList<>();
-    int bytes;
+    public int bytes;
     private int stableBytes;
     public long version;
-    boolean isSaved;
+    public boolean isSaved;
 
     Piece(int partition, long sequence) {
       this.sequence = sequence;
@@ -96,7 +94,7 @@ public final class WriteBatch {
 
   /** This ignores trailing zeros, so a deploy that adds a field moves no cut. */
   private static boolean isFull(Piece piece, Tuple next) {
-    return piece.stableBytes + Replay.stableLength(next) + TUPLE_OVERHEAD_BYTES > PIECE_BYTES;
+    return piece.stableBytes + CallContent.stableLength(next) + TUPLE_OVERHEAD_BYTES > PIECE_BYTES;
   }
 
   private static int size(Tuple tuple) {
@@ -131,7 +129,7 @@ public final class WriteBatch {
   /** A tuple of mostly zeros must count in full. Rounding keeps an upgrade from moving a cut. */
   public static int stableSize(Tuple tuple) {
     return Math.max(
-        Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES, tuple.bytes().length & -4096);
+        CallContent.stableLength(tuple) + TUPLE_OVERHEAD_BYTES, tuple.bytes().length & -4096);
   }
 
   public boolean hasStableCut() {
@@ -182,21 +180,21 @@ public final class WriteBatch {
     return pieces.values().stream().flatMap(List::stream);
   }
 
-  public Replay.Content content() {
-    var content = new Replay.Content("write");
+  public CallContent content() {
+    var content = new CallContent("write");
     allPieces().forEach(piece -> piece.tuples.forEach(content::add));
     return content;
   }
 
   /** A hash of which of the content's tuples go to which partition. */
   public int cut() {
-    var cut = new Replay.Content("cut");
+    var cut = new CallContent("cut");
     allPieces().forEach(it -> cut.add(it.partition).add(it.tuples.size()));
     return (int) cut.finish().low();
   }
 
   /** Once every piece has its version. */
-  Saved saved() {
+  public Saved saved() {
     long[] versions = new long[pieceOfTuple.size()];
     Arrays.setAll(versions, i -> pieceOfTuple.get(i).version);
     return new Saved(versions);

@@ -1,8 +1,7 @@
-package blackboard.client.typing;
+package blackboard.client.context;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.Client;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.NodeConnections;
 import blackboard.wire.Group;
@@ -26,14 +25,14 @@ public final class JarSearch {
   /** A node whose disk hangs still answers pings, so after this the next is asked as well. */
   private static final long PATIENCE_MILLIS = 1000;
 
-  private final Client client;
+  private final ClientContext client;
   private final NodeConnections links;
   private final String program;
   private final SequencedSet<Member> unasked = new LinkedHashSet<>();
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private int turns;
 
-  public JarSearch(Client client, NodeConnections links, ClusterMap map, SpaceSpec spec) {
+  public JarSearch(ClientContext client, NodeConnections links, ClusterMap map, SpaceSpec spec) {
     this.client = client;
     this.links = links;
     program = spec.program();
@@ -90,7 +89,7 @@ public final class JarSearch {
    * is static so that the timer, which cannot be cancelled, does not keep the jar.
    */
   private static void endLater(
-      Client client, NodeConnections links, CompletableFuture<Boolean> turnOver) {
+      ClientContext client, NodeConnections links, CompletableFuture<Boolean> turnOver) {
     long before = links.longFrameTicks();
     client.network.schedule(
         PATIENCE_MILLIS,

@@ -1,7 +1,9 @@
-package blackboard.client.reads;
+package blackboard.client.verbs;
 
 import blackboard.api.Matches;
 import blackboard.client.Match;
+import blackboard.client.reads.Reads;
+import blackboard.client.reads.Tokens;
 import blackboard.program.IndexDef;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Found;

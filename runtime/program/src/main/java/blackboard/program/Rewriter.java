@@ -6,11 +6,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import blackboard.api.Program;
-import blackboard.program.budget.Budget;
-import blackboard.program.budget.HeapGauge;
-import blackboard.program.budget.Hoarding;
-import blackboard.program.budget.Reserve;
-import blackboard.program.budget.Watchdog;
+import blackboard.program.budget.Checks;
 import blackboard.program.bytecode.Callbacks;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
@@ -41,36 +37,22 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.CallSite;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a program's classes so that a task can be stopped. Each loop, and each method that calls
  * another or that the JDK may call, gets a budget check; each array's size is checked; and no
- * handler sees the errors that stop a task. Public only because the rewritten code calls it.
+ * handler sees the errors that stop a task.
  */
-public final class Checks {
-  /** One larger array could leave the node's other threads without memory. */
-  private static final long MAX_ARRAY_BYTES = HeapGauge.BYTES / 4;
-
-  private static final int GUESSED_BYTES = 512;
-  private static final int ARRAY_HEADER_BYTES = 16;
-
-  /** The JVM sets this property only if it compresses references, as it does under 32 GiB. */
-  private static final int REFERENCE_BYTES =
-      System.getProperty("java.vm.compressedOopsMode") == null ? 8 : 4;
+final class Rewriter {
 
   /** The lengths under which methods get every check, tried in turn until a class fits its file. */
   private static final List<Integer> ROOMY_METHOD_BYTES = List.of(Integer.MAX_VALUE, 8 << 10, 0);
@@ -78,11 +60,10 @@ public final class Checks {
   /** The JVM compiles no method of twice this length, so a longer one should not grow much. */
   private static final int COMPILED_METHOD_BYTES = 4000;
 
-  private static final ClassDesc SELF = ClassDesc.of(Checks.class.getName());
   private static final ClassDesc FATAL = ClassDesc.of(VirtualMachineError.class.getName());
   private static final DynamicCallSiteDesc CHECK =
       DynamicCallSiteDesc.of(
-          ConstantDescs.ofCallsiteBootstrap(SELF, "link", CD_CallSite), "check", MTD_void);
+          ConstantDescs.ofCallsiteBootstrap(Checks.CLASS, "link", CD_CallSite), "check", MTD_void);
 
   private final ProgramCode code;
   private final boolean smallHeap;
@@ -90,71 +71,12 @@ public final class Checks {
   private final Callbacks callbacks;
   private final Doubts doubts;
 
-  private Checks(ProgramCode code, Doubts doubts, boolean smallHeap) {
+  private Rewriter(ProgramCode code, Doubts doubts, boolean smallHeap) {
     this.doubts = doubts;
     this.code = code;
     this.smallHeap = smallHeap;
     standIns = new StandIns(code);
     callbacks = new Callbacks(code);
-  }
-
-  /** Links a check to the call site of the program that it is in. */
-  public static CallSite link(MethodHandles.Lookup caller, String name, MethodType type) {
-    return ((ProgramLoader) caller.lookupClass().getClassLoader()).checks;
-  }
-
-  /** Passes the length of an array that is about to be made, unless it is too large. */
-  public static int length(int length, int elementBytes) {
-    if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
-      throw tooLarge(Integer.toString(length));
-    }
-    allocating(length > 0 ? length * elementBytes : 0);
-    return length;
-  }
-
-  /** Comes before an array of arrays is made, which is one step however many they are. */
-  public static void lengths(int[] lengths, int elementBytes) {
-    double elements = 1;
-    double bytes = 0;
-    for (int i = 0; i < lengths.length; i++) {
-      if (lengths[i] < 0) return;
-      bytes += elements * (ARRAY_HEADER_BYTES + REFERENCE_BYTES);
-      elements *= lengths[i];
-    }
-    bytes += elements * elementBytes;
-    if (bytes > MAX_ARRAY_BYTES) {
-      throw tooLarge(
-          Arrays.stream(lengths).mapToObj(Integer::toString).collect(Collectors.joining(" by ")));
-    }
-    allocating((int) bytes);
-  }
-
-  /** Comes before the instructions that {@link Hoarding} chooses. */
-  public static void allocating() {
-    allocating(GUESSED_BYTES);
-  }
-
-  private static void allocating(int bytes) {
-    if (HeapGauge.IS_SMALL) {
-      Watchdog.allocating(bytes);
-    } else if (Reserve.isSpent()) {
-      Watchdog.reserveIsSpent();
-      Budget.check();
-    }
-  }
-
-  private static Budget.Exceeded tooLarge(String length) {
-    return new Budget.Exceeded("an array of " + length + " elements needs too much memory");
-  }
-
-  /** Whether this is a budget check, which changes nothing that a method computes. */
-  public static boolean isCheck(CodeElement element) {
-    return switch (element) {
-      case InvokeDynamicInstruction call -> call.bootstrapMethod().owner().equals(SELF);
-      case InvokeInstruction call ->
-          call.owner().asSymbol().equals(SELF) && call.typeSymbol().equals(MTD_void);
-      default -> false;
-    };
   }
 
   /** The classes to load, by internal name, without the methods that the program cannot reach. */
@@ -172,9 +94,9 @@ public final class Checks {
         own.orElse(ClassHierarchyResolver.ofClassLoading(Program.class.getClassLoader()));
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
-    var checks = new Checks(code, doubts, smallHeap);
-    code.classes().forEach((name, type) -> classes.put(name, checks.rewriteToFit(files, type)));
-    classes.putAll(checks.standIns.classes());
+    var rewriter = new Rewriter(code, doubts, smallHeap);
+    code.classes().forEach((name, type) -> classes.put(name, rewriter.rewriteToFit(files, type)));
+    classes.putAll(rewriter.standIns.classes());
     return classes;
   }
 
@@ -238,9 +160,10 @@ public final class Checks {
       switch (element) {
         case LabelTarget target -> passed.add(target.label());
         case NewPrimitiveArrayInstruction array ->
-            checkLength(to.loadConstant(bytes(array.typeKind())));
+            checkLength(to.loadConstant(Checks.bytes(array.typeKind())));
         // A push of one width, so that a method which fits on one node fits on all.
-        case NewReferenceArrayInstruction _ -> checkLength(to.bipush(bytes(TypeKind.REFERENCE)));
+        case NewReferenceArrayInstruction _ ->
+            checkLength(to.bipush(Checks.bytes(TypeKind.REFERENCE)));
         case NewMultiArrayInstruction array when roomy -> checkLengths(to, array, body.maxLocals());
         default -> {
           if (ValueFlow.targets(element).stream().anyMatch(passed::contains)) {
@@ -249,7 +172,7 @@ public final class Checks {
         }
       }
       if (watched && mayHoard.test(element)) {
-        to.invokestatic(SELF, "allocating", MTD_void);
+        to.invokestatic(Checks.CLASS, "allocating", MTD_void);
       }
       if (roomy && element instanceof Instruction step) {
         doubted.write(step, () -> standIns.write(step, to));
@@ -275,7 +198,7 @@ public final class Checks {
 
   /** The length and an element's bytes are on the stack. */
   private static void checkLength(CodeBuilder to) {
-    to.invokestatic(SELF, "length", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+    to.invokestatic(Checks.CLASS, "length", MethodTypeDesc.of(CD_int, CD_int, CD_int));
   }
 
   /** The lengths are on the stack, and go through spare locals. */
@@ -290,21 +213,11 @@ public final class Checks {
       to.dup().loadConstant(i).iload(spare + i).iastore();
       element = element.componentType();
     }
-    to.loadConstant(bytes(TypeKind.from(element)))
-        .invokestatic(SELF, "lengths", MethodTypeDesc.of(CD_void, CD_int.arrayType(), CD_int));
+    to.loadConstant(Checks.bytes(TypeKind.from(element)))
+        .invokestatic(
+            Checks.CLASS, "lengths", MethodTypeDesc.of(CD_void, CD_int.arrayType(), CD_int));
     for (int i = 0; i < count; i++) {
       to.iload(spare + i);
     }
-  }
-
-  static int bytes(TypeKind element) {
-    return switch (element) {
-      case BOOLEAN, BYTE -> 1;
-      case CHAR, SHORT -> 2;
-      case INT, FLOAT -> 4;
-      case LONG, DOUBLE -> 8;
-      case REFERENCE -> REFERENCE_BYTES;
-      case VOID -> throw new IllegalArgumentException("there is no array of void");
-    };
   }
 }

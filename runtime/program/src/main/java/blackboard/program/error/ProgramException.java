@@ -1,4 +1,4 @@
-package blackboard.program;
+package blackboard.program.error;
 
 /** A program cannot be deployed. The message is for its author: where, what, and what to do. */
 public final class ProgramException extends IllegalArgumentException {

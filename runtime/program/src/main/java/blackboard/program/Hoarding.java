@@ -1,4 +1,4 @@
-package blackboard.program.budget;
+package blackboard.program;
 
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.purity.IdentityHashes;
@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  * <em>leaf</em>, such as a box or a record of numbers, piles up only where it is stored or
  * returned.
  */
-public record Hoarding(ProgramCode code, boolean smallHeap) {
+record Hoarding(ProgramCode code, boolean smallHeap) {
   private static final Pattern BOXES =
       Pattern.compile("java/lang/\\w+\\.valueOf\\([ZBCSIJFD]\\)(?!Ljava/lang/String;).*");
 
@@ -38,7 +38,7 @@ public record Hoarding(ProgramCode code, boolean smallHeap) {
           Pattern.COMMENTS);
 
   /** The test for the elements of one method. */
-  public Predicate<CodeElement> in(CodeAttribute body) {
+  Predicate<CodeElement> in(CodeAttribute body) {
     if (smallHeap) return this::mayAllocate;
     boolean makesLeaves = body.elementStream().anyMatch(this::makesLeaf);
     return element ->

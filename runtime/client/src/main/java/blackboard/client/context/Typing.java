@@ -1,4 +1,4 @@
-package blackboard.client.typing;
+package blackboard.client.context;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -6,8 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
-import blackboard.client.OpenSpace;
-import blackboard.client.ReplyRoom;
+import blackboard.client.transport.ReplyRoom;
+import blackboard.client.typing.Decoding;
+import blackboard.client.typing.ProgramCopy;
+import blackboard.client.typing.Types;
 import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.SpaceSpec;

@@ -1,6 +1,6 @@
-package blackboard.client.transport;
+package blackboard.client.context;
 
-import blackboard.client.Client;
+import blackboard.client.transport.Futures;
 import blackboard.wire.control.ControlRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -13,14 +13,14 @@ public final class KeepAlive {
 
   /** Keeps the control group from undoing a restore or a hold. */
   public static <T> CompletableFuture<T> during(
-      Client client, int space, Supplier<CompletableFuture<T>> job) {
+      ClientContext client, int space, Supplier<CompletableFuture<T>> job) {
     return during(
         client, CONTROL_MILLIS, () -> client.control(new ControlRequest.Attend(space)), job);
   }
 
   /** The sign is given on the network's thread, and its failures are ignored. */
   public static <T> CompletableFuture<T> during(
-      Client client,
+      ClientContext client,
       long gapMillis,
       Supplier<CompletableFuture<?>> sign,
       Supplier<CompletableFuture<T>> job) {
@@ -34,7 +34,7 @@ public final class KeepAlive {
   }
 
   private static void repeat(
-      Client client,
+      ClientContext client,
       long gapMillis,
       Supplier<CompletableFuture<?>> sign,
       CompletableFuture<?> running) {

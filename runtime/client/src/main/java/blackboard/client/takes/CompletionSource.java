@@ -1,5 +1,7 @@
-package blackboard.client;
+package blackboard.client.takes;
 
+import blackboard.client.Completion;
+import blackboard.client.Internal;
 import blackboard.program.Schema;
 import java.util.List;
 import java.util.Optional;

@@ -1,11 +1,9 @@
-package blackboard.client.streams;
+package blackboard.client.backup;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.transport.Partitions;
 import blackboard.wire.space.Memo;
 import blackboard.wire.space.SourceProgress;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -28,15 +26,11 @@ public final class Descent {
   public static List<Memo> from(String original) {
     return Stream.of(original, ANY_SPACE)
         .<Memo>map(
-            it -> new Memo.Appended(Streams.hash(source(it)), new SourceProgress(1, List.of())))
+            it -> new Memo.Appended(StreamNames.hash(source(it)), new SourceProgress(1, List.of())))
         .toList();
   }
 
-  public static CompletableFuture<Boolean> isFrom(String original, AsyncSpace space) {
-    return Appender.open(space, source(original)).thenApply(it -> it.savedBelow() > 0);
-  }
-
-  private static String source(String original) {
+  public static String source(String original) {
     return "backup of " + original;
   }
 }

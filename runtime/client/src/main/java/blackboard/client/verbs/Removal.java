@@ -1,10 +1,10 @@
-package blackboard.client.writes;
+package blackboard.client.verbs;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
-import blackboard.client.typing.TableKey;
+import blackboard.client.context.CallContext;
+import blackboard.client.context.TableKey;
 import blackboard.client.typing.Types;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -16,18 +16,18 @@ import java.util.function.Function;
  * A removal without an idempotency key. If a constructor of the program has made its key, it counts
  * only at that revision, and a later one makes the key again before the next write may go.
  */
-public record Removal(AsyncSpace space, Match<?> template, long row, TableKey key) {
+public record Removal(CallContext space, Match<?> template, long row, TableKey key) {
   /** Runs the program's code. */
-  public static Removal of(AsyncSpace space, Types types, Match<?> template, long row) {
+  public static Removal of(CallContext space, Types types, Match<?> template, long row) {
     return new Removal(space, template, row, TableKey.of(types, template));
   }
 
-  int partition() {
+  public int partition() {
     return key.search().first();
   }
 
   /** On the loop thread, in its turn at its partition. */
-  CompletableFuture<Reply.Saved> send(long timeoutMillis) {
+  public CompletableFuture<Reply.Saved> send(long timeoutMillis) {
     int last = key.lastRevision(space);
     if (last == Request.Write.UNFENCED) return send(key.removal(row)::apply, timeoutMillis);
     return space
@@ -35,7 +35,7 @@ public record Removal(AsyncSpace space, Match<?> template, long row, TableKey ke
         .whenCompleteAsync((_, _) -> {}, space.open.client.network);
   }
 
-  private CompletableFuture<Reply.Saved> sendAgain(AsyncSpace rest) {
+  private CompletableFuture<Reply.Saved> sendAgain(CallContext rest) {
     Removal again = of(rest, rest.types(), template, row);
     if (again.partition() != partition()) throw outdated();
     return space.open.client.onLoop(() -> again.send(rest.timeoutMillis));
