@@ -1,7 +1,5 @@
 package architecture;
 
-import java.util.regex.Pattern;
-
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaModifier.PUBLIC;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -16,7 +14,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
-import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,8 +66,13 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /** The values of the client's API. They share a package with its entry points, for users' sake. */
-  private static final Pattern CLIENTS_VALUES = Pattern.compile("blackboard\\.client\\.(BlackboardException|Completion|Explanation|Internal|Leased|Match" + "|Parked|Partial|Saved|SpaceInfo|Step)(\\$.*)?");
+  /**
+   * The values of the client's API. They share a package with its entry points, for users' sake.
+   */
+  private static final Pattern CLIENTS_VALUES =
+      Pattern.compile(
+          "blackboard\\.client\\.(BlackboardException|Completion|Explanation|Internal|Leased|Match"
+              + "|Parked|Partial|Saved|SpaceInfo|Step)(\\$.*)?");
 
   /** Each package counts by itself, a module's root included. Meridian's index counts as one. */
   @Test
@@ -80,7 +83,8 @@ class ArchitectureTest {
           public SliceIdentifier getIdentifierOf(JavaClass type) {
             String name = type.getPackageName();
             if (!PRODUCT.contain(type.getName())) return SliceIdentifier.ignore();
-            if (CLIENTS_VALUES.matcher(type.getName()).matches()) return SliceIdentifier.of("the client's values");
+            if (CLIENTS_VALUES.matcher(type.getName()).matches())
+              return SliceIdentifier.of("the client's values");
             return SliceIdentifier.of(name.startsWith("meridian.index") ? "meridian.index" : name);
           }
 

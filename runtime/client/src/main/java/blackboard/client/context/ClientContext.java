@@ -76,6 +76,7 @@ public class ClientContext implements AutoCloseable {
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
+  @SuppressWarnings("this-escape") // Its parts call back only once a call has been made.
   protected ClientContext(
       Network network,
       List<String> seeds,
