@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.RevisionWait;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.RefusalCode;
-import blackboard.client.transport.RevisionWait;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
