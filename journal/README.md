@@ -34,6 +34,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A log entry is the difference between two frozen states](entries-are-differences.md)
 - [Patching large rows by the amounts added to them](patching-rows.md)
 - [Tasks with keys on several partitions reserve them in rounds](reserving-in-rounds.md)
+- [A completion announces its outputs](announcing-outputs.md)
 - [Sweeping postponed tasks](sweeping-postponed-tasks.md)
 - [A round returns every change, not its net effect](returning-lent-rows.md)
 - [A partition slows its rhythm as its fan-out grows](pacing-by-fan-out.md)

@@ -29,7 +29,6 @@ If it is still unacknowledged as its run begins, an empty chunk follows it, whic
 
 ## What is left
 
-- A completion that ends as `Unknown` because an output's partition is out of reach has been saved. Its outputs arrive when that partition is back, perhaps after a later write.
-  Further completions for that partition are refused after a second. Closing the gap would make a new leader wait for every other partition before it takes a write.
+- The outputs of a completion that ended as `Unknown` could follow a later write, until 0.7.0 [announced them](announcing-outputs.md).
 - Until an upgrade is finalized, tiers and the outputs in runs behave as in 0.5.0, whose leaders would misplace the new rows and chunks.
 - Long tasks in partition 0 slow writes to a later tier. In the script `long-task-slows-later-tier`, tasks of 0.5 s make such a write take 2 to 3 s in place of 10 ms. No test times a completion.

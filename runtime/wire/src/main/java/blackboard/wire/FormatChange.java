@@ -12,6 +12,8 @@ public enum FormatChange {
   REFUSED_WRITES(7),
   /** A retried tuple has a mark, of which its task can learn. */
   RETRY_MARKS(7),
+  /** A completion announces its outputs to their partitions before it is saved. */
+  ANNOUNCED_OUTPUTS(7),
   ;
 
   private final int level;

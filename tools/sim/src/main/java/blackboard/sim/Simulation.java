@@ -20,6 +20,7 @@ import blackboard.check.workload.RelayProgram;
 import blackboard.check.workload.Tally;
 import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
+import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.RefusalCode;
 import blackboard.wire.control.ClusterMap;
@@ -355,6 +356,13 @@ final class Simulation {
         : completedFuture(true);
   }
 
+  private CompletableFuture<?> completeHastily(Session session) {
+    boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 7 == 1;
+    return isChosen && clients.operator().level().has(FormatChange.ANNOUNCED_OUTPUTS)
+        ? HastyCompletions.run(world, clients, session, this::needsDeploy)
+        : completedFuture(true);
+  }
+
   private CompletableFuture<?> copy(Session session, ReplicaSnapshots snapshots) {
     return plan.workload.traced() && world.dice().chance(0.2)
         ? session
@@ -417,7 +425,8 @@ final class Simulation {
                           revised,
                           copy(session, snapshots),
                           grow(session),
-                          retryJobs(session)));
+                          retryJobs(session),
+                          completeHastily(session)));
                 }));
   }
 

@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import blackboard.api.Keys;
 import blackboard.api.Program;
@@ -33,7 +34,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A change whose call has ended comes before every change that begins later. */
 class WriteOrderTest {
@@ -95,6 +98,7 @@ class WriteOrderTest {
 
   private Script script;
   private Predicate<Message> lost = _ -> true;
+  private Predicate<Group> lostFrom = _ -> true;
   private long deafKey;
   private long deafUntilNanos;
 
@@ -117,6 +121,7 @@ class WriteOrderTest {
               boolean loses =
                   deafUntilNanos != 0
                       && script.world.timeline().nanos() < deafUntilNanos
+                      && lostFrom.test((Group) post[0])
                       && lost.test(Outgoing.MAIL.decode((byte[]) post[1]).message())
                       && script.cluster.nodes().stream()
                           .flatMap(node -> node.replica(groupOf(deafKey)).stream())
@@ -275,17 +280,125 @@ class WriteOrderTest {
         .endsWith(new Entry(300, 0));
   }
 
-  /** An open bug. */
+  @ParameterizedTest
+  @EnumSource
+  void aCompletionIsNotSavedWhileItsOutputsPartitionIsOutOfReach(Kind kind) {
+    start(kind);
+    String lease = lease(0, 1).getFirst().lease();
+    deafen(1, 3 * SECONDS);
+    var hasty = script.space.within(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> script.await(hasty.complete(lease, List.of(new Step(1, 1)))));
+    script.await(script.space.write(new Step(1, 2)));
+    script.finish();
+    assertThat(script.readAll(Seen.class)).containsExactly(new Seen(1, List.of(2)));
+    script.await(script.space.complete(lease, List.of()));
+  }
+
+  /** Who fails over while the output is on its way. */
+  enum Failover {
+    NOBODY,
+    SENDER,
+    RECEIVER
+  }
+
+  /** The later call's lease lies at the output's key, or on a third partition. */
+  enum Later {
+    WRITE,
+    REMOVAL,
+    LOCAL_COMPLETION,
+    REMOTE_COMPLETION
+  }
+
+  static Stream<Arguments> waysToPassAnOutput() {
+    return Stream.concat(
+        Stream.of(Kind.values())
+            .flatMap(kind ->
+                Stream.of(Later.values()).map(later -> arguments(kind, later, Failover.NOBODY))),
+        Stream.of(Failover.SENDER, Failover.RECEIVER)
+            .map(failover -> arguments(Kind.FREE_RUNNING, Later.WRITE, failover)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToPassAnOutput")
+  void noLaterChangePassesTheOutputOfACompletionThatWasGivenUp(
+      Kind kind, Later later, Failover failover) {
+    start(kind);
+    String first = lease(0, 1).getFirst().lease();
+    String second = lease(later == Later.LOCAL_COMPLETION ? 3 : 1, 1).getFirst().lease();
+    script.await(script.space.write(new Seen(3, List.of())));
+    giveUpAfterSaving(first, new Step(3, 1));
+    if (failover != Failover.NOBODY) {
+      SimNode leader = script.leader(groupOf(failover == Failover.SENDER ? 0 : 3));
+      leader.kill();
+      leader.start();
+    }
+    CompletableFuture<?> call =
+        switch (later) {
+          case WRITE -> script.space.write(new Step(3, 2));
+          case REMOVAL -> script.space.remove(Match.of(Seen.class).at(3L), 0);
+          case LOCAL_COMPLETION, REMOTE_COMPLETION ->
+              script.space.complete(second, List.of(new Step(3, 2)));
+        };
+    script.await(call);
+    script.finish();
+    assertThat(script.readAll(Seen.class))
+        .isEqualTo(later == Later.REMOVAL ? List.of() : List.of(new Seen(3, List.of(1, 2))));
+  }
+
+  /** Only chunks are lost, for 4 s. An earlier one keeps the output's run from beginning. */
+  private void giveUpAfterSaving(String lease, Step output) {
+    lost = message -> message instanceof Message.Data;
+    lostFrom = groupOf(0)::equals;
+    deafen(output.key, 4 * SECONDS);
+    script.await(script.space.write(new Call(0, new Ticket(output.key, 0))));
+    script.runFor(100 * MILLIS);
+    var hasty = script.space.within(Duration.ofMillis(500));
+    assertThatThrownBy(() -> script.await(hasty.complete(lease, List.of(output))))
+        .hasStackTraceContaining("Unknown");
+  }
+
   @Test
-  void theOutputOfACompletionThatWasGivenUpStillFollowsALaterWrite() {
+  void anOverdueOutputBarsOnlyItsKeyAndSaysWhy() {
+    start(Kind.FREE_RUNNING);
+    giveUpAfterSaving(lease(0, 1).getFirst().lease(), new Step(3, 1));
+    var hasty = script.space.within(Duration.ofMillis(500));
+    script.await(hasty.write(new Entry(300, 0)));
+    assertThatThrownBy(() -> script.await(hasty.write(new Step(3, 2))))
+        .hasMessageContaining("waits for a completed lease's output");
+  }
+
+  @Test
+  void aSilentPartitionBarsNoKeyOfTheSameCompletionsOtherOutputs() {
     start(Kind.FREE_RUNNING);
     String lease = lease(0, 1).getFirst().lease();
-    deafen(3, 5 * SECONDS);
-    var hasty = script.space.within(Duration.ofSeconds(1));
-    assertThatThrownBy(() -> script.await(hasty.complete(lease, List.of(new Step(3, 1)))));
+    deafen(3, 100 * SECONDS);
+    var stuck =
+        script
+            .space
+            .within(Duration.ofSeconds(8))
+            .complete(lease, List.of(new Step(1, -1), new Step(3, -1)));
+    var hasty = script.space.within(Duration.ofMillis(300));
+    for (int i = 0; !stuck.isDone(); i++) {
+      script.await(hasty.write(new Step(1, i)));
+      script.runFor(200 * MILLIS);
+    }
+    assertThat(stuck).isCompletedExceptionally();
+  }
+
+  @Test
+  void anAnnouncementOfALeaderThatDiedIsCalledOff() {
+    start(Kind.FREE_RUNNING);
+    String lease = lease(0, 1).getFirst().lease();
+    lost = message -> message instanceof Message.Expecting;
+    deafen(0, SECONDS);
+    var given =
+        script.space.within(Duration.ofMillis(500)).complete(lease, List.of(new Step(3, 1)));
+    script.runFor(100 * MILLIS);
+    script.leader(groupOf(0)).kill();
+    assertThatThrownBy(() -> script.await(given));
     script.await(script.space.write(new Step(3, 2)));
     script.finish();
-    assertThat(script.readAll(Seen.class)).containsExactly(new Seen(3, List.of(2, 1)));
+    assertThat(script.readAll(Seen.class)).containsExactly(new Seen(3, List.of(2)));
   }
 
   @Test

@@ -503,6 +503,7 @@ public final class Router {
         case NodeConnections.Answered(byte[] body) -> answered(node, body);
         case NodeConnections.Redirected(int leader, String why, boolean wasAdmitted, var code) -> {
           mayHaveApplied |= wasAdmitted;
+          if (wasAdmitted && expiry != null) expiry.orphaned();
           wasRedirected = true;
           lastLoss = "node " + node + " knows of no leader that this client can reach";
           if (!why.isEmpty()) {

@@ -3,6 +3,8 @@ package blackboard.core.channel;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.core.room.Pressure;
+import blackboard.wire.codec.Since;
+import java.util.List;
 import java.util.Optional;
 
 /** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
@@ -47,4 +49,33 @@ public sealed interface Message {
    * @param tiers its stored row of tiers that were gained in place
    */
   record Stand(boolean compares, Splice.Ends ends, Optional<byte[]> tiers) implements Message {}
+
+  /** Unique among one partition's announcements. */
+  @Since(7)
+  record AnnouncementId(long term, long life, long number) {}
+
+  /**
+   * Outputs may be coming.
+   *
+   * @param keys as {@link ExpectedOutputs#hashesOf} gives them
+   * @param graceMillis for how long after its arrival nobody can have given them up
+   */
+  @Since(7)
+  record Announce(AnnouncementId id, int[] keys, long graceMillis) implements Message {}
+
+  /**
+   * An {@link Announce} is stored, unless it is barred.
+   *
+   * @param barredBy the partition whose output is overdue at one of its keys
+   */
+  @Since(7)
+  record Expecting(AnnouncementId id, Optional<Integer> barredBy) implements Message {}
+
+  /** Asks for a {@link Settled}. */
+  @Since(7)
+  record AskOutcome(List<AnnouncementId> ids) implements Message {}
+
+  /** Whatever these announcements bring lies in the channel's first so many chunks. */
+  @Since(7)
+  record Settled(List<AnnouncementId> ids, long chunks) implements Message {}
 }

@@ -158,6 +158,8 @@ public final class Outgoing implements OtherLeaders {
       boolean prompt =
           switch (addressed.message) {
             case Message.Data _, Message.Ack _, Message.Poke _ -> false;
+            case Message.Announce _, Message.Expecting _ -> false;
+            case Message.AskOutcome _, Message.Settled _ -> false;
             case Message.Progress _, Message.Claim _, Message.Inquiry _, Message.Stand _ -> true;
           };
       leadership.sendAfterCommit(

@@ -114,6 +114,10 @@ final class Leader {
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
       case Message.Claim _ -> senders.claimed(from);
+      case Message.Announce _, Message.Expecting _, Message.AskOutcome _, Message.Settled _ -> {
+        calls.hearOfOutputs(from, mail.message());
+        return;
+      }
       case Message.Progress(Signal.WhichRun asked) -> {
         parts.runQuestions.hear(from, asked);
         return;

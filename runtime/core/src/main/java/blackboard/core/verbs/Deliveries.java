@@ -2,22 +2,33 @@ package blackboard.core.verbs;
 
 import static blackboard.program.TupleCosts.ROW_BYTES;
 
+import blackboard.core.channel.OutputAnnouncer;
+import blackboard.core.channel.ExpectedOutputs;
+import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Senders;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Due;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.RequestId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Brings completed leases' outputs to other partitions. A completion is acknowledged only once they
- * are saved there, so that no write or take which begins afterwards can get ahead of them.
+ * are saved there, so that no write or take which begins afterwards can get ahead of them. In case
+ * it is never acknowledged, it is saved only once those partitions expect them.
  */
 final class Deliveries {
   /** Longer than a failover. */
@@ -30,26 +41,84 @@ final class Deliveries {
 
   private record Trial(int partition, String source, long bytes) {}
 
+  private record Mail(int from, Message message) {}
+
   private final Context context;
+  private final Dating dating;
+  private final OutputAnnouncer announcer;
+  private final ExpectedOutputs expected;
+  private final List<Mail> mails = new ArrayList<>();
   private final Senders senders;
   private final Outgoing outgoing;
   private final List<Pending> pending = new ArrayList<>();
 
-  Deliveries(Context context, Senders senders, Outgoing outgoing) {
+  Deliveries(
+      Context context, long term, Ledger ledger, Dating dating, Senders senders, Outgoing outgoing) {
     this.context = context;
+    this.dating = dating;
+    announcer = new OutputAnnouncer(context, outgoing, senders, term, ledger.life().number());
+    expected = new ExpectedOutputs(context, ledger, outgoing);
     this.senders = senders;
     this.outgoing = outgoing;
   }
 
-  /** A completion had better be refused than saved with no acknowledgement in sight. */
-  void refuseIfSilent(List<Edit.Output> outputs) {
-    for (Edit.Output output : outputs) {
-      if (senders.silentMillis(output.partition()) > SILENT_MILLIS) {
-        throw new Refusal(
-            Reply.Why.NOT_YET,
-            "an output belongs to partition %d, which does not answer; see cluster status"
-                .formatted(output.partition()));
+  /** Keeps a message for the next batch, which has read the clock since it came. */
+  void hear(int from, Message message) {
+    mails.add(new Mail(from, message));
+  }
+
+  void beginBatch() {
+    for (Mail mail : mails) {
+      switch (mail.message) {
+        case Message.Announce it -> expected.hear(mail.from, it);
+        case Message.Settled it -> expected.hear(mail.from, it);
+        case Message.Expecting it -> announcer.hear(mail.from, it);
+        case Message.AskOutcome it -> announcer.hear(mail.from, it);
+        default -> throw new IllegalStateException("not about outputs: " + mail.message);
       }
+    }
+    mails.clear();
+  }
+
+  /** Keeps a change from passing the output of a completion that may have ended as unknown. */
+  void refuseIfBarred(Supplier<Stream<Spot>> changed) {
+    expected
+        .objection(changed)
+        .ifPresent(why -> {
+          throw new Refusal(Reply.Why.NOT_YET, why);
+        });
+  }
+
+  /** The wait of a completion whose outputs are not yet expected where they belong. */
+  Optional<Outcome> announce(RequestId completion, List<Edit.Output> outputs) {
+    refuseIfBarred(() ->
+        outputs.stream()
+            .filter(it -> it.partition() == context.partition)
+            .map(it -> it.parcel().spot()));
+    var keys = new TreeMap<Integer, int[]>();
+    elsewhere(outputs)
+        .forEach((to, parcels) ->
+            keys.put(to, ExpectedOutputs.hashesOf(parcels.stream().map(Parcel::spot))));
+    if (!announcer.knows(completion)) {
+      keys.keySet().forEach(this::refuseIfSilent);
+    }
+    return context.level().has(FormatChange.ANNOUNCED_OUTPUTS)
+        ? announcer
+            .announce(completion, keys, dating.leftMillis(completion))
+            .map(Outcome.AwaitsReceivers::new)
+        : Optional.empty();
+  }
+
+  /** For a completion that has been saved or refused. */
+  void settle(RequestId completion) {
+    announcer.settle(completion);
+  }
+
+  /** A completion had better be refused than wait with no answer in sight. */
+  private void refuseIfSilent(int partition) {
+    if (senders.silentMillis(partition) > SILENT_MILLIS
+        || announcer.isUnanswered(partition, SILENT_MILLIS)) {
+      throw new Refusal(Reply.Why.NOT_YET, OutputAnnouncer.whySilent(partition));
     }
   }
 
@@ -126,7 +195,8 @@ final class Deliveries {
     }
   }
 
-  void endBatch() {
+  /** Returns when a batch is next due. */
+  long endBatch() {
     pending.removeIf(it -> {
       boolean isOver = it.caller.isGone() || it.dues.stream().allMatch(senders::isAcknowledged);
       if (isOver) {
@@ -134,5 +204,6 @@ final class Deliveries {
       }
       return isOver;
     });
+    return Math.min(announcer.review(), expected.review());
   }
 }

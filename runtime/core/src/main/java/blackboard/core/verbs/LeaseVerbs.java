@@ -54,35 +54,53 @@ record LeaseVerbs(
     List<Lease> named = complete.completions().stream().map(Request.Completion::lease).toList();
     var lapsed = new ArrayList<Integer>();
     Map<Leases.Held, Integer> standing = standing(engine, named, lapsed);
-    var outputs = new ArrayList<Edit.Output>();
-    List<Leases.Held> overtaking;
     try {
-      editor.admitOutputs();
-      overtaking =
-          new CompletionOrder(context, leases).overtaking(standing.keySet(), engine.schema());
-      overtaking.forEach(held -> lapsed.add(standing.remove(held)));
-      for (Request.Completion each : complete.completions()) {
-        editor.newerClients().checkTuples(complete.id(), each.outputs(), engine);
+      Outcome outcome = complete(complete, standing, lapsed, turn);
+      if (!(outcome instanceof Ready)) {
+        standing.keySet().forEach(leases::keepForNow);
       }
-      admitGrowth(complete, standing, engine);
+      return outcome;
     } catch (Refusal refusal) {
-      standing.keySet().forEach(leases::keepForNow);
+      if (refusal.reply.why() != Reply.Why.INVALID) {
+        standing.keySet().forEach(leases::keepForNow);
+      }
       throw refusal;
     }
-    Optional<Outcome> wait = turn.needKeysOf(standing.keySet());
+  }
+
+  private Outcome complete(
+      Request.Complete complete,
+      Map<Leases.Held, Integer> standing,
+      List<Integer> lapsed,
+      Turn turn) {
+    Engine engine = turn.engine();
+    editor.admitOutputs();
+    var outputsByLease = new LinkedHashMap<Leases.Held, List<Edit.Output>>();
+    for (Request.Completion each : complete.completions()) {
+      editor.newerClients().checkTuples(complete.id(), each.outputs(), engine);
+    }
+    standing.forEach((held, index) ->
+        outputsByLease.put(
+            held,
+            complete.completions().get(index).outputs().stream()
+                .map(it -> output(engine, it))
+                .toList()));
+    // This comes first, so that the completions of a key's leases in order can wait together.
+    Optional<Outcome> wait = deliveries.announce(complete.id(), flatten(outputsByLease));
     if (wait.isPresent()) {
-      standing.keySet().forEach(leases::keepForNow);
       return wait.get();
     }
-    for (int index : standing.values()) {
-      complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
+    List<Leases.Held> overtaking =
+        new CompletionOrder(context, leases).overtaking(standing.keySet(), engine.schema());
+    overtaking.forEach(held -> lapsed.add(standing.remove(held)));
+    overtaking.forEach(outputsByLease::remove);
+    admitGrowth(complete, standing, engine);
+    wait = turn.needKeysOf(standing.keySet());
+    if (wait.isPresent()) {
+      return wait.get();
     }
-    try {
-      requireWayFor(outputs, engine);
-    } catch (Refusal refusal) {
-      standing.keySet().forEach(leases::keepForNow);
-      throw refusal;
-    }
+    List<Edit.Output> outputs = flatten(outputsByLease);
+    requireWayFor(outputs, engine);
     overtaking.forEach(held -> leases.renew(held, 0));
     lapsed.sort(null);
     var consumed = new ArrayList<Edit.Remove>();
@@ -98,6 +116,10 @@ record LeaseVerbs(
     return new Ready(lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed));
   }
 
+  private static List<Edit.Output> flatten(Map<Leases.Held, List<Edit.Output>> outputsByLease) {
+    return outputsByLease.values().stream().flatMap(List::stream).toList();
+  }
+
   private void requireWayFor(List<Edit.Output> outputs, Engine engine) {
     if (!context.staysJoint
         && outputs.stream().anyMatch(it -> context.isInEarlierTier(it.partition()))) {
@@ -105,7 +127,6 @@ record LeaseVerbs(
           Reply.Why.BUSY,
           "an output lies in an earlier tier, and must wait for the first joint run; try again");
     }
-    deliveries.refuseIfSilent(outputs);
     deliveries.refuseIfOutOfRoom(outputs, engine);
   }
 

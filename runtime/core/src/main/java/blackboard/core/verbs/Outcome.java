@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.core.channel.OutputAnnouncer;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -25,6 +26,9 @@ sealed interface Outcome {
 
   /** The write must let the older triggers at these keys go first. */
   record AwaitsTriggers(List<Spot> spots) implements Outcome {}
+
+  /** The completion must wait until other partitions expect its outputs. */
+  record AwaitsReceivers(OutputAnnouncer.Announcement announcement) implements Outcome {}
 
   /** The call's search must go on in a later batch. */
   record SearchesOn(Search search, Position after) implements Outcome {}

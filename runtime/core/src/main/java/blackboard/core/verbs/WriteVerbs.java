@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Writes tuples, and removes the rows of tables. */
-record WriteVerbs(Context context, Editor editor, Inbox inbox, BooleanSupplier isBacklogged) {
+record WriteVerbs(Context context, Editor editor, Inbox inbox, Deliveries deliveries, BooleanSupplier isBacklogged) {
   Outcome write(Request.Write write, Turn turn) {
     editor.refuseIfHeld();
     Engine engine = turn.engine();
@@ -26,6 +26,7 @@ record WriteVerbs(Context context, Editor editor, Inbox inbox, BooleanSupplier i
       throw editor.busy();
     }
     List<Parcel> parcels = ownParcels(engine, write.tuples());
+    deliveries.refuseIfBarred(() -> parcels.stream().map(Parcel::spot));
     return turn.follow(parcels.stream().map(Parcel::spot))
         .or(() -> editor.needKeys(parcels, turn))
         .orElseGet(() -> {
@@ -55,6 +56,7 @@ record WriteVerbs(Context context, Editor editor, Inbox inbox, BooleanSupplier i
       throw editor.busy();
     }
     Spot spot = spot(type, remove.position());
+    deliveries.refuseIfBarred(() -> Stream.of(spot));
     return turn.follow(Stream.of(spot))
         .or(() -> turn.need(Set.of(spot)))
         .orElseGet(() ->
