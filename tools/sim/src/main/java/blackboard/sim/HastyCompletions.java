@@ -111,8 +111,8 @@ final class HastyCompletions {
     long key = world.dice().nextInt(20);
     return hasty()
         .write(new Job(key))
-        .thenCompose(_ ->
-            hasty().lease(Match.of(Job.class).at(key), 1, Duration.ofHours(1), Duration.ZERO))
+        .thenCompose(
+            _ -> hasty().lease(Match.of(Job.class).at(key), 1, Duration.ofHours(1), Duration.ZERO))
         .thenCompose(jobs ->
             jobs.isEmpty()
                 ? completedFuture(true)

@@ -87,7 +87,8 @@ public final class OutputAnnouncer {
   private long nextNumber;
   private long nextReviewMillis = Long.MAX_VALUE;
 
-  public OutputAnnouncer(Context context, Outgoing outgoing, Senders senders, long term, long life) {
+  public OutputAnnouncer(
+      Context context, Outgoing outgoing, Senders senders, long term, long life) {
     this.context = context;
     this.outgoing = outgoing;
     this.senders = senders;
@@ -129,9 +130,11 @@ public final class OutputAnnouncer {
   }
 
   private void send(Announcement it) {
-    for (int to : it.unanswered) {
-      outgoing.send(to, new Message.Announce(it.id, it.keys.get(to), it.leftMillis / 2));
-    }
+    it.keys.forEach((to, keys) -> {
+      if (it.unanswered.contains(to)) {
+        outgoing.send(to, new Message.Announce(it.id, keys, it.leftMillis / 2));
+      }
+    });
     long waitedMillis = context.clockMillis - it.sinceMillis;
     it.repeatMillis = context.clockMillis + Math.max(REPEAT_MILLIS, waitedMillis / 4);
     nextReviewMillis = Math.min(nextReviewMillis, Math.min(it.repeatMillis, it.endMillis()));

@@ -2,10 +2,10 @@ package blackboard.core.verbs;
 
 import static blackboard.program.TupleCosts.ROW_BYTES;
 
-import blackboard.core.channel.OutputAnnouncer;
 import blackboard.core.channel.ExpectedOutputs;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
+import blackboard.core.channel.OutputAnnouncer;
 import blackboard.core.channel.Senders;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
@@ -53,7 +53,12 @@ final class Deliveries {
   private final List<Pending> pending = new ArrayList<>();
 
   Deliveries(
-      Context context, long term, Ledger ledger, Dating dating, Senders senders, Outgoing outgoing) {
+      Context context,
+      long term,
+      Ledger ledger,
+      Dating dating,
+      Senders senders,
+      Outgoing outgoing) {
     this.context = context;
     this.dating = dating;
     announcer = new OutputAnnouncer(context, outgoing, senders, term, ledger.life().number());

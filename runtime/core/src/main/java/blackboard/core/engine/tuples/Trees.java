@@ -98,6 +98,7 @@ public final class Trees {
 
   /** Also in {@link #META}, at (this, a hash of its spot, its row): a tuple has been retried. */
   public static final long META_RETRIED = 200;
+
   /** Also in {@link #META}, from level 7 on, at (this, sender, number): announced outputs. */
   public static final long META_EXPECTED = 168;
 
