@@ -82,8 +82,8 @@ public final class ExpectedOutputs {
   /** Sorted hashes of keys, which are stored. Two keys with one hash only wait for each other. */
   public static int[] hashesOf(Stream<Spot> spots) {
     return spots
-        .mapToInt(
-            it -> (int) (((it.high() * 0x9E3779B97F4A7C15L + it.low()) * 0xC2B2AE3D27D4EB4FL) >>> 32))
+        .mapToInt(it ->
+            (int) (((it.high() * 0x9E3779B97F4A7C15L + it.low()) * 0xC2B2AE3D27D4EB4FL) >>> 32))
         .sorted()
         .distinct()
         .toArray();
