@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,6 +23,8 @@ final class ConnectionMover extends ChannelInboundHandlerAdapter {
   /** What came in the same read as the handshake's end. */
   private final ArrayDeque<Object> early = new ArrayDeque<>(1);
 
+  private boolean hasInputEnded;
+
   ConnectionMover(EventLoopGroup workers, Consumer<Channel> serve) {
     this.workers = workers;
     this.serve = serve;
@@ -29,8 +32,13 @@ final class ConnectionMover extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof SslHandshakeCompletionEvent handshake) || !handshake.isSuccess()) return;
-    move(context.channel(), workers.next(), () -> arrive(context));
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      move(context.channel(), workers.next(), () -> arrive(context));
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      context.channel().attr(ConnectionLimit.GUEST).get().presence.noteHangUp();
+      if (early.isEmpty()) Sockets.closeNow(context.channel());
+    }
   }
 
   /** Reads nothing until it has moved, and then runs an action there, unless it has been closed. */
@@ -60,6 +68,7 @@ final class ConnectionMover extends ChannelInboundHandlerAdapter {
     serve.accept(channel);
     while (!early.isEmpty()) context.fireChannelRead(early.remove());
     context.fireChannelReadComplete();
+    if (hasInputEnded) context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     channel.pipeline().remove(this);
   }
 

@@ -1,5 +1,7 @@
 package blackboard.web;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -45,13 +47,19 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int SMALL_BODY_PARTS = 256;
   private static final byte[] EMPTY = {};
   private static final int LINGER_SECONDS = 30;
-  private static final int IDLE_SECONDS = 600;
   private static final int STALL_SECONDS = 30;
   private static final long SILENCE_NANOS = 100_000_000;
   private static final int MAX_CATCH_UP_READS = 64;
 
   /** A move to another thread costs a few requests, which a short connection would not repay. */
   private static final int REQUESTS_BEFORE_MOVING = 16;
+
+  private static final Response HUNG_UP =
+      new HttpError(
+              408,
+              "hung_up",
+              "the client closed its sending side, which gave up this request; a change may be saved in part. Keep the connection open until the reply has come")
+          .response();
 
   private final Routes routes;
   private final Guard guard;
@@ -88,6 +96,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   /** The charged replies that the client has not yet read. */
   private int unsent;
 
+  /** Those of them that must not go to a client which has hung up. */
+  private int deliveries;
+
   /** The replies whose ends this thread has yet to be told of, sent or not. */
   private int awaited;
 
@@ -100,6 +111,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** Whether it reads until the next reply, however many requests wait, to find a hang-up. */
   private boolean readsOn;
+
+  /** Whether the client has closed its sending side, or more; and when that was found. */
+  private boolean hasInputEnded;
+
+  private long inputEndedNanos;
 
   /** The one whose reply is under way, if its end may be held back, so that none can follow. */
   private @Nullable Exchange ending;
@@ -131,7 +147,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static void startTimers(ChannelHandlerContext context) {
     context
         .pipeline()
-        .addFirst(new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, IDLE_SECONDS, SECONDS));
+        .addFirst(new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, 0, SECONDS));
   }
 
   @Override
@@ -163,6 +179,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
     HttpRules.splitWholeUrl(head);
     HttpError refusal = guard.refusal(head, routes, context.channel(), depth() == 0 && unsent == 0);
+    if (refusal == null) refusal = HttpRules.failedCondition(head);
     if (refusal == null && HttpUtil.getContentLength(head, 0L) > maxBodyBytes) refusal = tooLarge();
     boolean asksFirst = HttpUtil.is100ContinueExpected(head);
     if (refusal != null) {
@@ -314,14 +331,50 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   /** Writes the replies that are ready, and starts the requests whose turn has come. */
   private void advance(ChannelHandlerContext context) {
     writeReady(context);
-    while (isNextDue(context.channel())
-        && (waiting.getFirst().onlyReads() || !waiting.getFirst().caller.isInDoubt())) {
+    while (isNextDue(context.channel()) && mayStart(waiting.getFirst())) {
       start(context, waiting.removeFirst());
       writeReady(context);
     }
     noteIfIdle();
     sayContinue(context);
-    pushBack(context);
+    if (hasInputEnded) windUp(context);
+    else pushBack(context);
+  }
+
+  private boolean mayStart(Exchange next) {
+    if (!hasInputEnded) return next.onlyReads() || !next.caller.isInDoubt();
+    return !next.caller.isGivenUp()
+        && (next.onlyReads() || probe.hasFoundClientSince(inputEndedNanos));
+  }
+
+  private void endInput(ChannelHandlerContext context) {
+    if (hasInputEnded) return;
+    presence.noteHangUp();
+    hasInputEnded = true;
+    inputEndedNanos = System.nanoTime();
+    closing = true;
+    room.addAndGet(takeBody().length);
+    if (deliveries > 0) {
+      Sockets.closeNow(context.channel());
+    } else {
+      windUp(context);
+    }
+  }
+
+  /**
+   * A client that closes its sending side at once may still want its replies (RFC 9112, section
+   * 9.6). The probe finds one that has closed more, so that its waits end.
+   */
+  private void windUp(ChannelHandlerContext context) {
+    Exchange first = started.isEmpty() ? waiting.peekFirst() : started.getFirst();
+    if (first != null && (ending != null || !first.caller.isGivenUp())) {
+      lookAgain(context);
+    } else if (ending == null) {
+      abandonAll();
+      Object last =
+          first == null ? Unpooled.EMPTY_BUFFER : HttpRules.reply(first.request, HUNG_UP, false);
+      var _ = context.writeAndFlush(last).addListener(ChannelFutureListener.CLOSE);
+    }
   }
 
   private boolean isNextDue(Channel channel) {
@@ -371,6 +424,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void writeReady(ChannelHandlerContext context) {
     while (ending == null && !started.isEmpty() && started.getFirst().isAnswered()) {
+      if (hasInputEnded && started.getFirst().caller.isGivenUp()) return;
       write(context, dequeue(started));
     }
   }
@@ -396,7 +450,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       return;
     }
     var response = HttpRules.reply(exchange.request, reply, keepAlive);
+    boolean isDelivery = presence.needsClient(exchange.caller.arrival());
     unsent++;
+    if (isDelivery) deliveries++;
     var mayEnd = exchange.caller.lastWord().get();
     boolean isInParts = mayEnd != null || rest != null;
     if (isInParts) ending = exchange;
@@ -413,6 +469,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
           sent.complete(written.isSuccess());
           charge.close();
           unsent--;
+          if (isDelivery) deliveries--;
           noteIfIdle();
           if (!keepAlive) closeInStages(context);
           if (isInParts) goOnAfterEnding(context);
@@ -432,7 +489,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void goOnAfterEnding(ChannelHandlerContext context) {
     ending = null;
-    if (depth() > 0 || owesContinue) advanceSoon(context);
+    if (depth() > 0 || owesContinue || hasInputEnded) advanceSoon(context);
   }
 
   /** For events that come in the middle of a write. */
@@ -495,6 +552,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
    * short stall.
    */
   private boolean shouldProbe(Channel channel) {
+    if (hasInputEnded) return depth() > 0 && ending == null && !probe.isSpent();
     return readsOn
         && depth() >= MAX_PIPELINED
         && !capacity.hasRoomToReadOn()
@@ -569,18 +627,15 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) endInput(context);
     if (!(event instanceof IdleStateEvent idle)) return;
     if (idle.state() == IdleState.WRITER_IDLE) {
       // A client that has stopped reading would keep its reply's memory. Only later events say
       // that not a byte has moved.
-      if (unsent > 0 && !idle.isFirst()) {
+      if ((unsent > 0 || (hasInputEnded && depth() == 0)) && !idle.isFirst()) {
         var _ = context.close();
       }
-    } else if (depth() > 0) {
-      return;
-    } else if (idle.state() == IdleState.ALL_IDLE) {
-      var _ = context.close();
-    } else if (request != null) {
+    } else if (depth() == 0 && request != null) {
       // A few clients that died in mid-body would hold the room of all others.
       refuse(context, request, new HttpError(408, "timeout", "the body stopped arriving"), false);
       context.flush();
@@ -590,6 +645,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     room.addAndGet(takeBody().length);
+    abandonAll();
+  }
+
+  private void abandonAll() {
     while (!waiting.isEmpty()) room.addAndGet(dequeue(waiting).bodyBytes);
     while (!started.isEmpty()) dequeue(started).abandon();
   }

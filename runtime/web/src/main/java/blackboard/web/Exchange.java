@@ -42,7 +42,7 @@ final class Exchange {
   }
 
   boolean onlyReads() {
-    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+    return HttpRules.onlyReads(request);
   }
 
   /** The memory that it takes, apart from its body. */

@@ -57,6 +57,10 @@ public final class HttpCall {
       return presence.isInDoubt(arrival);
     }
 
+    boolean isGivenUp() {
+      return presence.hasGivenUp(arrival);
+    }
+
     void requireTimely() {
       if (presence.pausedNanos(arrival) > MAX_PAUSE.toNanos()) {
         throw HttpError.unavailable("this server was paused while the request waited; retry");
@@ -214,7 +218,7 @@ public final class HttpCall {
    * elsewhere, so its change must not be sent any more. Any thread may ask.
    */
   public boolean isGivenUp() {
-    return caller.presence().hasGivenUp(caller.arrival());
+    return caller.isGivenUp();
   }
 
   /**
@@ -254,14 +258,20 @@ public final class HttpCall {
     return wait;
   }
 
+  /** Says once whether the whole reply was written. */
+  public void whenSent(Consumer<Boolean> wasSent) {
+    var _ = caller.sent().thenAccept(wasSent);
+    onAbandoned(() -> caller.sent().complete(false));
+  }
+
   /**
    * Gives a reply that must not be lost, and later says once whether all of it went to a client
    * that was still there. A write to a client that has hung up succeeds, so what that client has
    * sent is read first.
    */
   public CompletableFuture<Response> deliver(Response reply, Consumer<Boolean> wasSent) {
-    var _ = caller.sent().thenAccept(wasSent);
-    onAbandoned(() -> caller.sent().complete(false));
+    caller.presence().requireClientFor(caller.arrival());
+    whenSent(wasSent);
     return CompletableFuture.supplyAsync(
         () -> {
           caller.catchUp().run();
@@ -316,17 +326,17 @@ public final class HttpCall {
 
   /**
    * Has TCP ask after the client each second, since HTTP cannot. A machine that dies without a word
-   * then counts as having hung up within 3 s.
+   * then counts as having hung up within 3 s, and so does one that closes its sending side, however
+   * soon.
    */
   public void probeClient() {
-    caller.channel().attr(VanishedClients.PROBED).set(true);
+    caller.presence().requireClientFor(caller.arrival());
+    if (caller.channel().attr(VanishedClients.PROBED).getAndSet(true) != null) return;
     var config = caller.channel().config();
     try {
-      if (config.getOption(ChannelOption.SO_KEEPALIVE)) return;
       config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), 1);
       config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), 1);
       config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), UNANSWERED_PROBES);
-      config.setOption(ChannelOption.SO_KEEPALIVE, true);
     } catch (ChannelException _) {
       // It has hung up already, which onAbandoned tells.
     }

@@ -75,6 +75,26 @@ final class HttpRules {
     return null;
   }
 
+  /** No resource has an entity tag, so a request that depends on one must not be carried out. */
+  static @Nullable HttpError failedCondition(HttpRequest head) {
+    HttpHeaders headers = head.headers();
+    boolean dependsOnTag =
+        onlyReads(head)
+            ? hasOtherThan("*", headers, HttpHeaderNames.IF_MATCH)
+            : headers.contains(HttpHeaderNames.IF_MATCH)
+                || headers.containsValue(HttpHeaderNames.IF_NONE_MATCH, "*", false);
+    return dependsOnTag
+        ? new HttpError(
+            412,
+            "precondition_failed",
+            "this server has no entity tags to compare, so it did nothing; send the request without If-Match or If-None-Match")
+        : null;
+  }
+
+  static boolean onlyReads(HttpRequest head) {
+    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD);
+  }
+
   static HttpError malformed(Throwable cause) {
     return HttpError.badRequest("the request is not well-formed HTTP: " + cause.getMessage());
   }

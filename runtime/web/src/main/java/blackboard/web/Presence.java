@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -50,6 +51,9 @@ final class Presence extends ChannelInboundHandlerAdapter {
 
   private long hungUpNanos = NEVER;
 
+  /** The request that any hang-up gives up, however prompt. */
+  private @Nullable Arrival needsClient;
+
   // The reads of one turn, and the earliest time at which their bytes can have been sent.
   private int reads;
   private long readBytes;
@@ -77,9 +81,19 @@ final class Presence extends ChannelInboundHandlerAdapter {
   /** Whether the client has hung up, and may have waited for this request's reply before that. */
   synchronized boolean hasGivenUp(Arrival request) {
     return hungUpNanos != NEVER
-        && (hungUpNanos - request.readNanos > NO_WAIT_NANOS
+        && (request == needsClient
+            || hungUpNanos - request.readNanos > NO_WAIT_NANOS
             || (hungUpNanos - request.earliestNanos > PROMPT_NANOS
                 && isLongAgo(request.earliestNanos)));
+  }
+
+  /** A client that has closed only its sending side cannot be told from one that has left. */
+  synchronized void requireClientFor(Arrival request) {
+    needsClient = request;
+  }
+
+  synchronized boolean needsClient(Arrival request) {
+    return request == needsClient;
   }
 
   /** Whether a hang-up may have lain unread behind this request for too long. */
@@ -153,8 +167,8 @@ final class Presence extends ChannelInboundHandlerAdapter {
     var _ = context.channel().closeFuture().addListener(_ -> noteHangUp());
   }
 
-  private synchronized void noteHangUp() {
-    hungUpNanos = clock.getAsLong();
+  synchronized void noteHangUp() {
+    hungUpNanos = Math.min(hungUpNanos, clock.getAsLong());
   }
 
   @Override

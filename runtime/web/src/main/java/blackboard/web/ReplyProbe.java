@@ -22,6 +22,8 @@ final class ReplyProbe extends ChannelOutboundHandlerAdapter {
   private int sentBytes;
   private long sentNanos;
   private boolean isSending;
+  private long foundNanos;
+  private boolean hasFound;
 
   ReplyProbe(Presence presence) {
     this.presence = presence;
@@ -29,6 +31,11 @@ final class ReplyProbe extends ChannelOutboundHandlerAdapter {
 
   boolean isSpent() {
     return sentBytes == OPENING.length();
+  }
+
+  /** Whether a byte that was sent after this time has drawn no reset. */
+  boolean hasFoundClientSince(long nanos) {
+    return hasFound && foundNanos - nanos >= 0;
   }
 
   /** Sends the next byte if it is due. No reply may be partly written. */
@@ -44,7 +51,14 @@ final class ReplyProbe extends ChannelOutboundHandlerAdapter {
         context
             .writeAndFlush(context.alloc().buffer(1).writeByte(OPENING.charAt(sentBytes++)))
             .addListener(written -> {
-              if (written.isSuccess() && followsAnother) presence.seenAt(sentNanos);
+              // TLS refuses a write once its client has gone, and leaves the socket open.
+              if (!written.isSuccess()) {
+                Sockets.closeNow(context.channel());
+              } else if (followsAnother) {
+                presence.seenAt(sentNanos);
+                foundNanos = sentNanos;
+                hasFound = true;
+              }
               sentNanos = System.nanoTime();
               isSending = false;
             });

@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
 import io.netty.bootstrap.ServerBootstrap;
@@ -220,6 +221,9 @@ public final class WebServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            // An idle connection stays, since closing it could cross a request. This finds the dead.
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .handler(limit(threads))
             .childHandler(pipeline(options, routes, threads))
             .bind(address)
@@ -276,13 +280,16 @@ public final class WebServer implements AutoCloseable {
           engine.setEnabledProtocols(new String[] {"TLSv1.3"});
           var tls = new SslHandler(engine);
           channel.pipeline().addLast(tls, new ConnectionMover(threads.workers, serve));
-          // A client that closes TLS has hung up, though it may keep TCP open. This goes round the
-          // handler, which would first send the rest of a reply that nobody reads.
+          // A client that closes TLS has closed its sending side, though it may keep TCP open.
           ChannelHandlerContext beneath = channel.pipeline().context(tls);
           var _ =
               tls.sslCloseFuture()
-                  .addListener(_ -> {
-                    var _ = beneath.close();
+                  .addListener(closed -> {
+                    if (closed.isSuccess()) {
+                      beneath.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+                    } else {
+                      var _ = beneath.close();
+                    }
                   });
         } else {
           serve.accept(channel);

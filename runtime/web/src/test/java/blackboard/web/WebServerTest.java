@@ -345,6 +345,16 @@ class WebServerTest {
     assertThat(exchange(request("POST /size", "x".repeat(MAX_BODY)))).startsWith("HTTP/1.1 200");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"If-Match: \"1\"", "If-Match: *", "If-None-Match: *"})
+  void aChangeWithAConditionThatCannotBeCheckedIsRefused(String header) throws IOException {
+    String head = "POST /later HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n";
+
+    assertThat(exchange(head + header + "\r\n\r\n")).startsWith("HTTP/1.1 412");
+    assertThat(writes).hasValue(0);
+    assertThat(exchange(head + "If-None-Match: \"1\"\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
   @Test
   void nothingRunsAfterARequestThatClosesTheConnection() throws IOException {
     assertThat(

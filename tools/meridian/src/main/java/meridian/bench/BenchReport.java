@@ -123,6 +123,11 @@ public record BenchReport(
     require(missed, acknowledgements.p99Within(ACKNOWLEDGEMENT_MILLIS), "ack p99 over 100 ms");
     require(missed, origins.p99Within(LOOKUP_MILLIS), "origin lookup p99 over 20 ms");
     require(missed, pairs.p99Within(LOOKUP_MILLIS), "pair lookup p99 over 20 ms");
+    long failed = acknowledgements.failed() + origins.failed() + pairs.failed();
+    require(
+        missed,
+        failed == 0 || shared.plan.hasFaults(),
+        failed + " updates and lookups failed without a fault");
     double updates = (double) freshness.count() / seconds;
     Summary applying = traffic.applying.summary();
     double saved = (double) applying.count() / seconds;

@@ -50,6 +50,11 @@ public record LoadPlan(
     }
   }
 
+  /** Without one, no request may fail. */
+  boolean hasFaults() {
+    return events.stream().anyMatch(it -> it.kind == Event.Kind.KILL || it.kind == Event.Kind.MARK);
+  }
+
   /** A few seconds at the same rates. */
   LoadPlan practice() {
     return new LoadPlan(

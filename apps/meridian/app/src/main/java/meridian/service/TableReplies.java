@@ -80,9 +80,10 @@ final class TableReplies {
     var _ = view.keep(ended).thenRun(largeTables::release);
     return call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE)
         .thenApplyAsync(_ -> inPieces(begin.apply(view)), threads)
-        .thenCompose(reply -> {
+        .thenApply(reply -> {
           call.hangUpUnlessSentIn(LONGEST_READ);
-          return call.deliver(reply, ended::complete);
+          call.whenSent(ended::complete);
+          return reply;
         })
         .whenComplete((_, failure) -> {
           if (failure != null) {
