@@ -5,6 +5,7 @@ A script gets a release's bin folder. It exits with 1 if its bug shows, 0 if the
 rightly, and 2 if it cannot tell; CONTROL=1 leaves its trigger out. This fails unless every script
 shows its bug. One that says "by chance" in its opening comment races, and gets several tries.
 
+--bounds runs those in tools/bounds instead, which test the edge of a promise and must all pass.
 --quick runs a few beside the other tests. It fails only if one of them keeps passing.
 """
 
@@ -42,7 +43,7 @@ export KNOWN_ISSUES_ISOLATED=1
 
 
 class Verdict(Enum):
-    SHOWN = "failed, as expected"
+    SHOWN = "shown"
     PASSED = "PASSED"
     UNTOLD = "COULD NOT TELL"
     TIMED_OUT = "TIMED OUT"
@@ -83,7 +84,7 @@ def run(script: Path, options: argparse.Namespace) -> Verdict:
 
 
 def judge(script: Path, options: argparse.Namespace) -> Verdict:
-    races = re.search(r"by[\s#]+chance", script.read_text()) is not None
+    races = not options.bounds and re.search(r"by[\s#]+chance", script.read_text()) is not None
     for _ in range(TRIES_OF_A_RACE if races or options.quick else 1):
         began = time.monotonic()
         verdict = run(script, options)
@@ -94,14 +95,17 @@ def judge(script: Path, options: argparse.Namespace) -> Verdict:
 
 
 def main() -> int:
-    scripts = {script.stem: script for script in sorted(HERE.glob("*-*.*"))}
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("bin", type=Path, help="the bin folder of an unpacked release")
     parser.add_argument("names", nargs="*", help="default: all")
     parser.add_argument("--quick", action="store_true", help="only a few short, steady scripts")
+    parser.add_argument("--bounds", action="store_true", help="the scripts in tools/bounds")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="at once")
     parser.add_argument("--logs", type=Path, default=HERE / "target", help="for their output")
     options = parser.parse_intermixed_args()
+    folder = HERE.parent / "bounds" if options.bounds else HERE
+    scripts = {script.stem: script for script in sorted(folder.glob("*-*.*"))}
+    expected = Verdict.PASSED if options.bounds else Verdict.SHOWN
     names = options.names or (QUICK if options.quick else list(scripts))
     if unknown := [name for name in names if name not in scripts]:
         parser.error(f"no such script: {', '.join(unknown)}")
@@ -116,12 +120,12 @@ def main() -> int:
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = list(pool.map(lambda name: judge(scripts[name], options), names))
     for name, verdict in zip(names, verdicts):
-        if verdict != Verdict.SHOWN:
+        if verdict != expected:
             print(f"{verdict.value}: {name}; see {options.logs / name}.log", file=sys.stderr)
-    if Verdict.PASSED in verdicts:
+    if Verdict.PASSED in verdicts and not options.bounds:
         print("If a bug is mended, take it out of the known issues.", file=sys.stderr)
         return 1
-    return 0 if options.quick or set(verdicts) == {Verdict.SHOWN} else 1
+    return 0 if options.quick or set(verdicts) == {expected} else 1
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # A client pipelines 9,000 writes behind a poll, and closes its sending side while the node is
-# paused. None of them may apply 1 s later, over a confirmed write. CONTROL=1 pipelines 1,000.
+# paused. It reads to the connection's end before its next write, which none of them may overwrite.
+# CONTROL=1 writes without reading first, and they do.
 
 import signal
 import socket
@@ -22,17 +23,20 @@ def main() -> bool:
     deploy("s", "record Row(long id, long n) {}", "rules.table(Row.class, ids, Row::id);", 2)
     for _ in range(3):
         write("s", "Row", [{"id": 1, "n": 0}])
-        with socket.create_connection(("127.0.0.1", PORT + 1), timeout=10) as client:
-            client.sendall(POLL + WRITE * (1000 if CONTROL else 9000))
+        with socket.create_connection(("127.0.0.1", PORT + 1), timeout=120) as client:
+            client.sendall(POLL + WRITE * 9000)
             time.sleep(0.15)
             process.send_signal(signal.SIGSTOP)
             time.sleep(0.3)
             client.shutdown(socket.SHUT_WR)
             time.sleep(1)
             process.send_signal(signal.SIGCONT)
-            write("s", "Row", [{"id": 1, "n": 2}])
-            with suppress(OSError):
+            if CONTROL:
+                write("s", "Row", [{"id": 1, "n": 2}])
+            with suppress(ConnectionError):
                 client.makefile("rb").read()
+            if not CONTROL:
+                write("s", "Row", [{"id": 1, "n": 2}])
         time.sleep(0.6)
         if read("s", "Row", "id=1")[0]["n"] != 2:
             return True

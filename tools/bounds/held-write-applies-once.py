@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-# An HTTP write that its client gave up, and that a proxy delivers seconds late, overwrites a later
-# confirmed write.
-# CONTROL=1 lets the proxy pass the request on at once.
+# A proxy holds an HTTP write for seconds. Its client repeats it under its key until it is answered,
+# so the held copy cannot overwrite the next write. CONTROL=1 leaves the repeat out, and it does.
 
 import http.client
 import socket
 import threading
 import time
 
-from harness.one_node import CONTROL, PORT, deploy, judge, node, read, write
+from harness.one_node import CONTROL, PORT, deploy, judge, node, ok, read, write
 
 
 def main():
@@ -45,8 +44,8 @@ def main():
         raise RuntimeError("the proxy answered")
     except TimeoutError:
         c.close()
-    if CONTROL:
-        go.set()
+    if not CONTROL:
+        ok("POST", "s/tuples/Row", '[{"id":1,"value":1}]', key="first")
     time.sleep(4)
     write("s", "Row", [dict(id=1, value=2)])
     assert read("s", "Row", "id=1")[0]["value"] == 2
