@@ -40,8 +40,8 @@ spec:
   replicas: 3
   # No pod is ready without a majority, so pods that started in order would wait for ever.
   podManagementPolicy: Parallel
-  # A restarted node takes its leads back in this time, before the next one is stopped.
-  minReadySeconds: 10
+  # With that policy, a rolling update may stop a pod while another is down. An eviction never does.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: blackboard }
   template:

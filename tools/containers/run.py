@@ -96,7 +96,7 @@ class Life:
         assert self._ids() == ids
 
     def roll(self) -> None:
-        """Only the probe holds it back, without the slack that minReadySeconds adds."""
+        """Only the probe holds it back, as under the disruption budget."""
         with self.writer:
             for pod in reversed(self.pods):
                 print(f"  {pod.name} ended {pod.terminate():.1f} s after SIGTERM")
