@@ -1,6 +1,5 @@
 package blackboard.web;
 
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package blackboard.web;
 
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,6 +14,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -222,7 +222,8 @@ public final class WebServer implements AutoCloseable {
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            // An idle connection stays, since closing it could cross a request. This finds the dead.
+            // An idle connection stays, since closing it could cross a request. This finds the
+            // dead.
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .handler(limit(threads))
             .childHandler(pipeline(options, routes, threads))

@@ -44,7 +44,8 @@ class HalfCloseTest {
   private WebServer server;
 
   private static CompletableFuture<Response> later(Object body) {
-    return new CompletableFuture<Response>().completeOnTimeout(Response.json(body), 50, MILLISECONDS);
+    return new CompletableFuture<Response>()
+        .completeOnTimeout(Response.json(body), 50, MILLISECONDS);
   }
 
   private CompletableFuture<Response> never(HttpCall call) {
@@ -74,7 +75,8 @@ class HalfCloseTest {
       token = "Authorization: Bearer " + credentials.get().token() + "\r\n";
     }
     threads = new WebServer.Threads(1, Capacity.alone(), () -> nowNanos);
-    var options = new WebServer.Options("127.0.0.1", 0, 1, 10, credentials.map(WebServer.Security::of));
+    var options =
+        new WebServer.Options("127.0.0.1", 0, 1, 10, credentials.map(WebServer.Security::of));
     server = WebServer.start(options, routes, threads);
     return isSecure
         ? credentials.get().sslContext().getSocketFactory().createSocket("127.0.0.1", server.port())
@@ -106,7 +108,15 @@ class HalfCloseTest {
       send(client, "POST /write", "GET /read", "POST /write", "POST /write");
 
       assertThat(halfCloseAndRead(client))
-          .containsSubsequence("HTTP/1.1 200", "change 1", "HTTP/1.1 200", "read", "HTTP/1.1 200", "change 2", "HTTP/1.1 200", "change 3");
+          .containsSubsequence(
+              "HTTP/1.1 200",
+              "change 1",
+              "HTTP/1.1 200",
+              "read",
+              "HTTP/1.1 200",
+              "change 2",
+              "HTTP/1.1 200",
+              "change 3");
     }
   }
 
