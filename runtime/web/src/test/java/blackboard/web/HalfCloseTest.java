@@ -135,7 +135,7 @@ class HalfCloseTest {
     try (Socket client = connect()) {
       send(client, "POST /wait", "POST /write");
       asked.get();
-      nowNanos += SECONDS.toNanos(1);
+      nowNanos = SECONDS.toNanos(1);
 
       assertThat(halfCloseAndRead(client)).startsWith("HTTP/1.1 408").contains("hung_up");
       assertThat(abandoned).isDone();
