@@ -323,7 +323,8 @@ class HttpAndCommandsTest extends OnCluster {
                   .getBytes(UTF_8));
       assertThat(post(take + "?wait_ms=200", "").ok()).isEqualTo("{'tuples':[]}");
       socket.shutdownOutput();
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 408");
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 408");
     }
     space.write(notes(0, 5));
     for (int i = 0; i < 5; i++) assertThat(post(take.toString(), "").ok()).contains("'id'");
