@@ -28,6 +28,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Nested records gain fields](nested-records-grow.md)
 - [Seeing why a rule failed](debugging-rules.md)
 - [Guarding rolled-back tasks](guarding-rolled-back-tasks.md)
+- [Guarding constants by their types](guarding-constants.md)
 
 ## Partitions
 

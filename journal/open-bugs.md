@@ -16,8 +16,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `restored-namesake-keeps-tokens` | [A restore compares only names](bugs/restored-namesake-keeps-tokens.md). A fix was undone, since it ended good tokens in a recovery. |
 | `revoked-token-works-at-service`, `dead-service-fails-revoke` | [The cluster knows a service only by its connections](bugs/revoked-token-works-at-service.md). |
 | `fast-node-ends-incident-early`, `two-fast-of-five-fire-early` | [A node trusts the clocks that have answered](bugs/fast-node-ends-incident-early.md). A lone node cannot be mended. |
-| `default-in-own-map-keeps-state`, `for-each-hides-shared-state`, `stream-hides-shared-state` | [The search loses track of the shared object](bugs/default-part-keeps-state.md). Checking every change would end that, but slow each array store. |
-| `pruned-default-is-parked`, `constant-enum-map-slows-rule` | [Costs of the check in the running task](bugs/default-part-keeps-state.md). |
 | `large-run-ends-watch` | [A run's events are held until it ends](bugs/watch-shows-half-done-run.md). |
 | `unfinalized-traffic-misses-lost-end`, `kafka-traffic-waits-for-runs` | [The space keeps the reader's witness](bugs/unclean-election-skips-records.md) only once finalized, and each save begins with a read. |
 | `slow-reader-ends-mixed-pipeline` | [The client looks like one that has left](bugs/slow-reader-ends-mixed-pipeline.md). Unread requests could be held as bytes. |

@@ -3,24 +3,26 @@ package blackboard.program;
 import blackboard.api.Program;
 import blackboard.program.budget.Budget;
 import blackboard.program.budget.HeapGauge;
-import blackboard.program.budget.ProgramLoader;
+import blackboard.program.constants.GuardedLoader;
 import blackboard.program.budget.Watchdog;
 import blackboard.program.bytecode.JdkClasses;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.error.ProgramException;
-import blackboard.program.purity.Doubts;
 import blackboard.program.purity.IdentityHashes;
 import blackboard.program.purity.Initializers;
 import blackboard.program.purity.Purity;
-import blackboard.program.purity.SharedObjects;
 import blackboard.program.standins.Hashes;
+import blackboard.program.standins.Identities;
 import blackboard.program.standins.Portable;
+import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.InvocationTargetException;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,9 @@ public final class Programs {
    * @throws ProgramException if it cannot be deployed, with the file, line and cause
    */
   public static Schema load(byte[] jar, @Nullable Layout previous) {
-    return define(LoadedClasses.find(jar).orElseGet(() -> loadShared(jar)), previous);
+    return LoadedClasses.find(jar)
+        .map(main -> define(main, previous))
+        .orElseGet(() -> loadAnew(jar, previous));
   }
 
   /**
@@ -71,7 +75,8 @@ public final class Programs {
   }
 
   private static List<Layout.Type> typesOfCopy(ProgramCode code) {
-    return define(loadClasses(code, Doubts.NONE), null).layout().types();
+    Class<?> main = loadClasses(code, () -> Rewriter.insertShowingIdentities(code, HeapGauge.IS_SMALL));
+    return define(main, null).layout().types();
   }
 
   /** A program's initializers may depend on what its constructors do. */
@@ -88,12 +93,7 @@ public final class Programs {
       try {
         var constructor = main.getDeclaredConstructor();
         constructor.setAccessible(true);
-        var program = (Program) constructor.newInstance();
-        Schema schema = Schema.of(program, previous);
-        if (main.getClassLoader() instanceof ProgramLoader loader && loader.hasDoubts) {
-          SharedObjects.addAll(loader.loadedClasses(), List.of(program, schema));
-        }
-        return schema;
+        return Schema.of((Program) constructor.newInstance(), previous);
       } catch (NoSuchMethodException | InstantiationException e) {
         String name = ProgramCode.shortName(main.getName().replace('.', '/'));
         throw new ProgramException(name + " needs a constructor without arguments", e);
@@ -111,19 +111,30 @@ public final class Programs {
     }
   }
 
-  private static Class<?> loadShared(byte[] jar) {
+  /**
+   * Only a program that has run its setup shows what constants it has. If any could change, it is
+   * loaded again with guards for their types, so other programs and other types cost nothing.
+   */
+  private static Schema loadAnew(byte[] jar, @Nullable Layout previous) {
     ProgramCode code = readingClasses(() -> ProgramJar.open(jar));
-    Doubts doubts = ProgramJar.hasDoubts(jar) ? readingClasses(() -> Doubts.in(code)) : Doubts.NONE;
-    Class<?> main = loadClasses(code, doubts);
-    LoadedClasses.offer(jar, code, main);
-    return main;
+    var guarded = new HashSet<ClassDesc>();
+    while (true) {
+      Class<?> main = loadClasses(code, () -> Rewriter.insert(code, guarded, HeapGauge.IS_SMALL));
+      var loader = (GuardedLoader) main.getClassLoader();
+      Schema schema = define(main, previous);
+      Set<ClassDesc> found = start(() -> loader.constants.freeze(loader.loadedClasses(), schema));
+      if (!guarded.addAll(found)) {
+        if (guarded.isEmpty()) LoadedClasses.offer(jar, code, main);
+        return schema;
+      }
+    }
   }
 
-  private static Class<?> loadClasses(ProgramCode code, Doubts doubts) {
+  private static Class<?> loadClasses(ProgramCode code, Supplier<Map<String, byte[]>> rewritten) {
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);
-          return Rewriter.insert(code, doubts, HeapGauge.IS_SMALL);
+          return rewritten.get();
         });
     var order = new LinkedHashSet<String>();
     if (!code.isEarlyEdition()) {
@@ -132,11 +143,11 @@ public final class Programs {
     order.addAll(classes.keySet());
     JdkClasses.initializeFor(code);
     return start(() -> {
-      var loader = new ProgramLoader(classes, code.isEarlyEdition());
-      loader.hasDoubts = !doubts.isEmpty();
+      var loader = new GuardedLoader(classes, code.isEarlyEdition());
       Watchdog.watch(loader);
       // An initializer that failed inside a task would break its class until the next restart.
       MethodHandles.lookup().ensureInitialized(Hashes.class);
+      MethodHandles.lookup().ensureInitialized(Identities.class);
       MethodHandles.lookup().ensureInitialized(Portable.class);
       for (String name : order) {
         Class.forName(name.replace('/', '.'), true, loader);

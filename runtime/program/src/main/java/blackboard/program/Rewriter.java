@@ -11,13 +11,15 @@ import blackboard.program.bytecode.Callbacks;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.bytecode.ValueFlow;
-import blackboard.program.purity.DoubtedSteps;
-import blackboard.program.purity.Doubts;
+import blackboard.program.constants.Guards;
+import blackboard.program.constants.References;
+import blackboard.program.standins.IdentityCalls;
 import blackboard.program.standins.StandIns;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -43,6 +45,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +72,33 @@ final class Rewriter {
   private final boolean smallHeap;
   private final StandIns standIns;
   private final Callbacks callbacks;
-  private final Doubts doubts;
+  private final Set<ClassDesc> guarded;
+  private final boolean hidesIdentities;
 
-  private Rewriter(ProgramCode code, Doubts doubts, boolean smallHeap) {
-    this.doubts = doubts;
+  private Rewriter(ProgramCode code, Set<ClassDesc> guarded, boolean hidesIdentities, boolean smallHeap) {
+    this.hidesIdentities = hidesIdentities;
+    this.guarded = guarded;
     this.code = code;
     this.smallHeap = smallHeap;
     standIns = new StandIns(code);
     callbacks = new Callbacks(code);
   }
 
-  /** The classes to load, by internal name, without the methods that the program cannot reach. */
-  static Map<String, byte[]> insert(ProgramCode code, Doubts doubts, boolean smallHeap) {
+  /**
+   * The classes to load, by internal name, without the methods that the program cannot reach.
+   *
+   * @param guarded the types whose changes get {@link Guards}
+   */
+  static Map<String, byte[]> insert(ProgramCode code, Set<ClassDesc> guarded, boolean smallHeap) {
+    return new Rewriter(code, guarded, true, smallHeap).rewriteAll();
+  }
+
+  /** The same for a copy that hashes as a client's plain Java does. */
+  static Map<String, byte[]> insertShowingIdentities(ProgramCode code, boolean smallHeap) {
+    return new Rewriter(code, Set.of(), false, smallHeap).rewriteAll();
+  }
+
+  private Map<String, byte[]> rewriteAll() {
     var hierarchy = new HashMap<ClassDesc, ClassHierarchyInfo>();
     for (ClassModel type : code.classes().values()) {
       hierarchy.put(
@@ -94,9 +112,8 @@ final class Rewriter {
         own.orElse(ClassHierarchyResolver.ofClassLoading(Program.class.getClassLoader()));
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
-    var rewriter = new Rewriter(code, doubts, smallHeap);
-    code.classes().forEach((name, type) -> classes.put(name, rewriter.rewriteToFit(files, type)));
-    classes.putAll(rewriter.standIns.classes());
+    code.classes().forEach((name, type) -> classes.put(name, rewriteToFit(files, type)));
+    classes.putAll(standIns.classes());
     return classes;
   }
 
@@ -112,8 +129,8 @@ final class Rewriter {
   }
 
   private byte[] rewrite(ClassFile files, ClassModel type, int roomyBytes) {
-    return files.transformClass(
-        type,
+    var references = new References(code, guarded, type);
+    ClassTransform methods =
         (builder, element) -> {
           if (element instanceof Superclass parent) {
             builder.withSuperclass(standIns.classFor(parent.superclassEntry()));
@@ -125,16 +142,19 @@ final class Rewriter {
                 (rewritten, part) -> {
                   if (part instanceof CodeAttribute body) {
                     boolean roomy = body.codeLength() < roomyBytes;
-                    rewritten.withCode(to -> rewrite(body, method, roomy, to));
+                    rewritten.withCode(to -> rewrite(body, method, roomy, references, to));
                   } else {
                     rewritten.with(part);
                   }
                 });
           }
-        });
+        };
+    return files.transformClass(
+        type,
+        methods.andThen(ClassTransform.endHandler(it -> references.addLambdas(it, standIns::write))));
   }
 
-  private void rewrite(CodeAttribute body, MethodModel method, boolean roomy, CodeBuilder to) {
+  private void rewrite(CodeAttribute body, MethodModel method, boolean roomy, References references, CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {
@@ -149,7 +169,7 @@ final class Rewriter {
     boolean watched = roomy && (smallHeap || body.codeLength() < COMPILED_METHOD_BYTES);
     Predicate<CodeElement> mayHoard = new Hoarding(code, smallHeap).in(body);
     var passed = new HashSet<Label>();
-    var doubted = new DoubtedSteps(doubts, method, body.maxLocals(), to);
+    var guards = new Guards(code, guarded, method.methodName().stringValue(), body.maxLocals(), to);
     Instruction previous = null;
     for (CodeElement element : body) {
       // A debugger stops at this check, so it must lie within the scopes of the parameters.
@@ -174,10 +194,11 @@ final class Rewriter {
       if (watched && mayHoard.test(element)) {
         to.invokestatic(Checks.CLASS, "allocating", MTD_void);
       }
-      if (roomy && element instanceof Instruction step) {
-        doubted.write(step, () -> standIns.write(step, to));
+      CodeElement written = references.replace(element, to.constantPool());
+      if (roomy && written instanceof Instruction step) {
+        guards.write(step, () -> writeStandIn(step, method, to));
       } else {
-        standIns.write(element, to);
+        writeStandIn(written, method, to);
       }
       if (element instanceof Instruction next) {
         if (roomy && !isOwnLambda(previous)) StandIns.checkElementsOf(next, to);
@@ -187,6 +208,13 @@ final class Rewriter {
       }
     }
     rethrows.forEach(label -> to.labelBinding(label).athrow());
+  }
+
+  private void writeStandIn(CodeElement element, MethodModel method, CodeBuilder to) {
+    boolean isInHashCode = method.methodName().equalsString("hashCode");
+    if (!hidesIdentities || !IdentityCalls.write(element, isInHashCode, to)) {
+      standIns.write(element, to);
+    }
   }
 
   /** Such a function has the checks for each element of the stream that it makes. */

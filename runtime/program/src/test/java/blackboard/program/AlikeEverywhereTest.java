@@ -3,7 +3,6 @@ package blackboard.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.program.purity.Doubts;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Position;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +15,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import java.util.Set;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -320,6 +320,6 @@ class AlikeEverywhereTest {
                 + cities
                 + ");",
             "ALL.size()");
-    assertThat(Rewriter.insert(ProgramJar.open(jar), Doubts.NONE, true)).containsKey("P");
+    assertThat(Rewriter.insert(ProgramJar.open(jar), Set.of(), true)).containsKey("P");
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
-import blackboard.program.purity.Doubts;
 import blackboard.program.standins.Ranges;
 import java.lang.classfile.ClassFile;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,7 +33,7 @@ class CheapChecksTest {
             .formatted(body);
     byte[] jar = Sources.rule(folder, members, "", "f(null, null, null, null, null, 0);");
     return ClassFile.of()
-        .parse(Rewriter.insert(ProgramJar.open(jar), Doubts.NONE, false).get("P"))
+        .parse(Rewriter.insert(ProgramJar.open(jar), Set.of(), false).get("P"))
         .methods()
         .stream()
         .filter(method -> method.methodName().equalsString("f"))

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * normally does nothing, so the JIT compiler removes the checks entirely; changing its target
  * throws that compiled code away, even in the middle of a loop.
  */
-public final class ProgramLoader extends ClassLoader {
+public class ProgramLoader extends ClassLoader {
   private static final AtomicLong COUNT = new AtomicLong();
   private static final MethodHandle NOTHING =
       MethodHandles.empty(MethodType.methodType(void.class));
@@ -24,9 +24,6 @@ public final class ProgramLoader extends ClassLoader {
   final MutableCallSite checks = new MutableCallSite(NOTHING);
   public final boolean earlyEdition;
   private final Map<String, byte[]> classes;
-
-  /** Whether its code asks {@code SharedObjects} before some changes. */
-  public volatile boolean hasDoubts;
 
   private boolean checking;
 

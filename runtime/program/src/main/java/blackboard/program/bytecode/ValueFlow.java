@@ -57,16 +57,6 @@ public final class ValueFlow {
     this.marksPrimitives = marksPrimitives;
   }
 
-  /** One that goes on from the same place. */
-  public ValueFlow copy() {
-    var copy = new ValueFlow(variables, marksPrimitives);
-    copy.stack = (BitSet) stack.clone();
-    copy.height = height;
-    copy.fallsThrough = fallsThrough;
-    jumps.forEach((label, state) -> copy.jumps.put(label, state.copy()));
-    return copy;
-  }
-
   /** Where an instruction may jump. */
   public static List<Label> targets(CodeElement element) {
     return switch (element) {

@@ -3,21 +3,18 @@ package blackboard.program.purity;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.bytecode.ValueFlow;
-import blackboard.program.purity.Doubts.Site;
-import blackboard.program.purity.Wrappers.Path;
+import blackboard.program.constants.Constants;
+import blackboard.program.constants.Mutators;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
-import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -37,9 +34,8 @@ import java.util.regex.Pattern;
  * Finds tasks that change something which outlives them. <em>Setup</em> code (initializers, {@code
  * define} and what they call) makes the <em>shared</em> objects: static fields, what its lambdas
  * capture, and instances of classes that only it creates. Task code may read those, and may change
- * only what it made itself. A program is refused only where a value is certainly shared. Where a
- * shared object is only its default, the task has to be checked as it runs: see {@link Doubts}. So
- * some state escapes notice, but honest code is not refused.
+ * only what it made itself. A program is refused only where a value is certainly shared, so honest
+ * code is not. This is for an early message: {@link Constants} stops every change as it happens.
  */
 final class HiddenState {
   static final String ADVICE =
@@ -52,12 +48,6 @@ final class HiddenState {
   private static final Pattern VIEWS =
       Pattern.compile("values|keySet|entrySet|subList|reversed|(sub|head|tail)(Map|Set)");
 
-  /** Methods that give their last argument, or its result, if they have nothing else to give. */
-  private static final Pattern WITH_DEFAULT =
-      Pattern.compile(
-          "java/util/.*\\.(orElse(Get)?|getOrDefault|computeIfAbsent|requireNonNullElse(Get)?)\\(.*"
-              + "|blackboard/api/.*\\.(orElse\\(|get\\(JL).*");
-
   private static final Pattern RUNS_LAMBDAS =
       Pattern.compile(
           "java/lang/Iterable|java/util/(stream/)?\\w*(Stream|Map|List|Set|Collection|Arrays|Optional)");
@@ -67,74 +57,36 @@ final class HiddenState {
           "accept|apply\\w*|test|run|get|getAs\\w+|compare(To)?|iterator|next|hasNext|equals|hashCode|toString");
 
   private static final int MOST_DEPTH = 32;
-  private static final BitSet FIRST = BitSet.valueOf(new long[] {1});
 
-  /** A method entered with these argument slots. */
-  private record Entry(MethodModel method, Arguments arguments) {}
-
-  /** The slots that are shared, and those that lead to a shared object. */
-  private record Arguments(BitSet shared, Map<Path, BitSet> paths) {
-    static final Arguments NONE = firstShared(0);
-
-    static Arguments firstShared(int slots) {
-      var shared = new BitSet();
-      shared.set(0, slots);
-      return new Arguments(shared, slots == 0 ? Map.of() : Map.of(Path.ITSELF, shared));
-    }
-
-    /** An object that is being constructed is never shared. */
-    Arguments passedTo(MemberRef callee) {
-      var slots = (BitSet) shared.clone();
-      if (callee.name().equals("<init>")) slots.clear(0);
-      return new Arguments(slots, paths);
-    }
-  }
-
-  private record Result(boolean isShared, Set<Path> paths) {
-    static final Result OWN = new Result(false, Set.of());
-  }
-
-  /** An instruction, and its file and line. */
-  private record Place(Site site, String where) {}
+  /** A method entered with these argument slots shared. */
+  private record Entry(MethodModel method, BitSet shared) {}
 
   private final ProgramCode code;
-  private final Constants constants;
-  private final Map<Entry, Result> known = new HashMap<>();
+
+  /** Whether each result is shared. */
+  private final Map<Entry, Boolean> known = new HashMap<>();
+
   private final Map<MemberRef, List<MethodModel>> targets = new HashMap<>();
   private final Set<MethodModel> setup = new LinkedHashSet<>();
   private final Set<String> setupOnlyClasses = new HashSet<>();
   private final Set<Entry> entered = new HashSet<>();
   private final ArrayDeque<Entry> unread = new ArrayDeque<>();
   private final Set<String> problems = new LinkedHashSet<>();
-  private final Map<Site, BitSet> changes = new HashMap<>();
-  private final Set<Site> views = new HashSet<>();
   private int depth;
-  private boolean followsDefaults;
 
   private HiddenState(ProgramCode code) {
     this.code = code;
-    constants = new Constants(code);
   }
 
   /** The problems, each with its line. */
   static Set<String> find(ProgramCode code) {
-    return search(code, false).problems;
-  }
-
-  static Doubts findDoubts(ProgramCode code) {
-    HiddenState search = search(code, true);
-    return new Doubts(search.changes, search.changes.isEmpty() ? Set.of() : search.views);
-  }
-
-  private static HiddenState search(ProgramCode code, boolean followsDefaults) {
     var search = new HiddenState(code);
     search.findSetup();
     // The first pass learns which classes tasks create; the second knows that the rest are shared.
     search.followTasks();
     search.findSetupOnlyClasses();
-    search.followsDefaults = followsDefaults;
     search.followTasks();
-    return search;
+    return search.problems;
   }
 
   private void findSetup() {
@@ -210,15 +162,15 @@ final class HiddenState {
       List<Instruction> body = ProgramCode.instructions(method);
       for (int i = 0; i < body.size(); i++) {
         if (body.get(i) instanceof InvokeDynamicInstruction lambda && !runsAtOnce(body, i)) {
-          var captured = Arguments.firstShared(ValueFlow.argumentSlots(lambda));
-          String where = ProgramCode.where(method.parent().orElseThrow(), 0);
-          follow(lambda, captured, new Place(new Site(method, i), where));
+          var captured = new BitSet();
+          captured.set(0, ValueFlow.argumentSlots(lambda));
+          follow(lambda, captured, ProgramCode.where(method.parent().orElseThrow(), 0));
         }
       }
     }
     for (MethodModel method : code.methods()) {
       if (isCalledFromOutside(method)) {
-        enter(method, Arguments.NONE);
+        enter(method, new BitSet());
       }
     }
     while (!unread.isEmpty()) {
@@ -237,42 +189,35 @@ final class HiddenState {
         && !setup.contains(method);
   }
 
-  private void enter(MethodModel method, Arguments arguments) {
-    var entry = new Entry(method, arguments);
+  private void enter(MethodModel method, BitSet shared) {
+    var entry = new Entry(method, shared);
     if (entered.add(entry)) {
       unread.add(entry);
     }
   }
 
   /** A call within its own method counts as giving nothing shared, and so does a very deep one. */
-  private Result readOnce(Entry entry) {
-    if (depth == MOST_DEPTH) return Result.OWN;
-    if (known.putIfAbsent(entry, Result.OWN) == null) {
+  private boolean readOnce(Entry entry) {
+    if (depth == MOST_DEPTH) return false;
+    if (known.putIfAbsent(entry, false) == null) {
       depth++;
       known.put(entry, read(entry));
       depth--;
     }
-    return known.getOrDefault(entry, Result.OWN);
+    return known.getOrDefault(entry, false);
   }
 
   /**
    * Reports what a method changes, and returns whether its result is shared. Where paths join, that
-   * takes a shared value on all of them, or a constant by name on one: code that has a shared
-   * object in a variable may be branching in order to copy it.
+   * takes a shared value on all of them: code may be branching in order to copy one.
    */
-  private Result read(Entry entry) {
+  private boolean read(Entry entry) {
     ClassModel type = entry.method().parent().orElseThrow();
-    var flow = new ValueFlow(entry.arguments().shared());
-    // An iterator or a lambda is the task's own, but what it gives may be shared.
-    var givers = new ValueFlow(new BitSet());
+    var flow = new ValueFlow(entry.shared());
+    // An iterator is the task's own, but what it gives may be shared.
+    var iterators = new ValueFlow(new BitSet());
     int line = 0;
-    int index = 0;
-    var wrappers = new Wrappers(entry.arguments().paths(), constants);
-    boolean isInert = false;
-    boolean isConstant = false;
-    Set<Label> reachedWithConstant = new HashSet<>();
     Set<Boolean> results = new HashSet<>();
-    boolean returnsConstant = false;
     for (CodeElement element :
         entry.method().code().map(body -> body.elementList()).orElse(List.of())) {
       if (element instanceof LineNumber number) {
@@ -280,134 +225,63 @@ final class HiddenState {
       }
       boolean sharedResult = false;
       boolean overShared = false;
-      var operands = Arguments.NONE;
       if (element instanceof Instruction instruction) {
-        operands = new Arguments(flow.operands(instruction), wrappers.operands(instruction));
-        var site = new Site(entry.method(), index++);
-        reportChanges(instruction, operands, new Place(site, ProgramCode.where(type, line)));
-        sharedResult = givesShared(instruction, operands, wrappers);
-      }
-      if (element instanceof InvokeDynamicInstruction lambda) {
-        overShared = givesSharedWhenRun(lambda, operands);
+        BitSet shared = flow.operands(instruction);
+        reportChanges(instruction, shared, ProgramCode.where(type, line));
+        sharedResult = givesShared(instruction, shared);
       }
       if (element instanceof InvokeInstruction call) {
         overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
-        boolean isSharedItem = call.name().equalsString("next") && givers.operands(call).get(0);
-        if (overShared || isSharedItem) views.add(new Site(entry.method(), index - 1));
-        sharedResult |= isSharedItem;
-        boolean isSupplied = call.type().stringValue().contains("/function/");
-        sharedResult |=
-            followsDefaults
-                && !isInert
-                && hasDefault(MemberRef.of(call.method()))
-                && (isSupplied ? givers : flow).top().get(0);
+        sharedResult |= call.name().equalsString("next") && iterators.operands(call).get(0);
       }
       if (element instanceof ReturnInstruction) {
-        results.add(!isInert && flow.top().get(0));
-        returnsConstant |= isConstant && followsDefaults;
+        results.add(flow.top().get(0));
       }
-      wrappers.step(
-          element,
-          followsDefaults && element instanceof Instruction instruction
-              ? pathsOf(instruction, operands, wrappers, sharedResult)
-              : Set.of());
       flow.step(element, sharedResult);
-      givers.step(element, overShared);
-      switch (element) {
-        case BranchInstruction jump when jump.opcode() == Opcode.GOTO -> {
-          if (isConstant) reachedWithConstant.add(jump.target());
-          isConstant = false;
-        }
-        case Instruction other -> {
-          isInert =
-              other instanceof FieldInstruction field
-                  && constants.isInert(MemberRef.of(field.field()));
-          isConstant = sharedResult && !isInert && other.opcode() == Opcode.GETSTATIC;
-        }
-        case LabelTarget target -> {
-          isConstant |= reachedWithConstant.contains(target.label());
-          if (isConstant && followsDefaults) flow.markTop(true);
-        }
-        default -> {}
-      }
+      iterators.step(element, overShared);
     }
-    return new Result(returnsConstant || results.equals(Set.of(true)), wrappers.ofResult());
+    return results.equals(Set.of(true));
   }
 
-  /** What leads from an instruction's result to shared objects. A lambda stands for its result. */
-  private Set<Path> pathsOf(
-      Instruction instruction, Arguments operands, Wrappers wrappers, boolean isShared) {
-    Set<Path> plain = isShared ? Set.of(Path.ITSELF) : Set.of();
-    if (instruction instanceof FieldInstruction field) {
-      MemberRef member = MemberRef.of(field.field());
-      if (constants.isInert(member)) return Set.of();
-      return !isShared && field.opcode() == Opcode.GETFIELD ? wrappers.within(member) : plain;
-    }
-    for (MemberRef callee : MemberRef.usedBy(instruction)) {
-      if (code.resolve(callee).isPresent()) {
-        var paths = new HashSet<>(resultOf(callee, operands).paths());
-        if (!isShared) paths.remove(Path.ITSELF);
-        return paths;
-      } else if (!isShared && hasDefault(callee)) {
-        Set<Path> paths = wrappers.top();
-        paths.remove(Path.ITSELF);
-        return paths;
-      }
-    }
-    return plain;
-  }
-
-  private void reportChanges(Instruction instruction, Arguments operands, Place place) {
+  private void reportChanges(Instruction instruction, BitSet shared, String where) {
     switch (instruction) {
       case FieldInstruction field
-          when field.opcode() == Opcode.PUTFIELD && isOfShared(field, operands) ->
-          report(place, FIRST, "sets the field " + MemberRef.of(field.field()));
-      case ArrayStoreInstruction _ when operands.shared().get(0) ->
-          report(place, FIRST, "changes an array from outside the rule");
+          when field.opcode() == Opcode.PUTFIELD && isOfShared(field, shared) ->
+          report(where, "sets the field " + MemberRef.of(field.field()));
+      case ArrayStoreInstruction _ when shared.get(0) ->
+          report(where, "changes an array from outside the rule");
       case InvokeInstruction call ->
-          follow(
-              MemberRef.of(call.method()), call.opcode() == Opcode.INVOKESTATIC, operands, place);
-      case InvokeDynamicInstruction lambda -> follow(lambda, operands, place);
+          follow(MemberRef.of(call.method()), call.opcode() == Opcode.INVOKESTATIC, shared, where);
+      case InvokeDynamicInstruction lambda -> follow(lambda, shared, where);
       default -> {}
     }
   }
 
-  private boolean givesShared(Instruction instruction, Arguments operands, Wrappers wrappers) {
+  private boolean givesShared(Instruction instruction, BitSet shared) {
     return switch (instruction) {
       case FieldInstruction field when field.opcode() == Opcode.GETSTATIC ->
           code.classes().containsKey(field.owner().asInternalName());
       case FieldInstruction field when field.opcode() == Opcode.GETFIELD ->
-          isOfShared(field, operands)
-              || wrappers.within(MemberRef.of(field.field())).contains(Path.ITSELF);
-      case ArrayLoadInstruction _ -> operands.shared().get(0);
+          isOfShared(field, shared);
+      case ArrayLoadInstruction _ -> shared.get(0);
       case InvokeInstruction call -> {
         MemberRef callee = MemberRef.of(call.method());
-        yield resultOf(callee, operands).isShared()
-            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && operands.shared().get(0));
+        yield returnsShared(callee, shared)
+            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && shared.get(0));
       }
       default -> false;
     };
   }
 
-  private boolean givesSharedWhenRun(InvokeDynamicInstruction lambda, Arguments captured) {
-    return MemberRef.usedBy(lambda).stream().anyMatch(it -> resultOf(it, captured).isShared());
+  private boolean isOfShared(FieldInstruction field, BitSet shared) {
+    return shared.get(0) || setupOnlyClasses.contains(field.owner().asInternalName());
   }
 
-  private boolean isOfShared(FieldInstruction field, Arguments operands) {
-    return operands.shared().get(0) || setupOnlyClasses.contains(field.owner().asInternalName());
-  }
-
-  private Result resultOf(MemberRef callee, Arguments arguments) {
+  private boolean returnsShared(MemberRef callee, BitSet shared) {
     return code.resolve(callee)
-        .filter(_ -> callee.name().equals("<init>") || !callee.descriptor().endsWith(")V"))
-        .map(it -> readOnce(new Entry(it, arguments.passedTo(callee))))
-        .orElse(Result.OWN);
-  }
-
-  private static boolean hasDefault(MemberRef method) {
-    return WITH_DEFAULT
-        .matcher(method.owner() + "." + method.name() + method.descriptor())
-        .matches();
+        .filter(_ -> !callee.descriptor().endsWith(")V"))
+        .map(it -> readOnce(new Entry(it, shared)))
+        .orElse(false);
   }
 
   private static boolean givesPart(MemberRef method) {
@@ -421,28 +295,25 @@ final class HiddenState {
     return code.classes().containsKey(method.owner()) ? code.inherited(method) : List.of(method);
   }
 
-  private void follow(InvokeDynamicInstruction lambda, Arguments captured, Place place) {
-    MemberRef.usedBy(lambda).forEach(callee -> follow(callee, false, captured, place));
+  private void follow(InvokeDynamicInstruction lambda, BitSet captured, String where) {
+    MemberRef.usedBy(lambda).forEach(callee -> follow(callee, false, captured, where));
   }
 
-  private void follow(MemberRef callee, boolean isStatic, Arguments arguments, Place place) {
+  private void follow(MemberRef callee, boolean isStatic, BitSet shared, String where) {
     if (code.classes().containsKey(callee.owner())) {
-      targets
-          .computeIfAbsent(callee, code::targets)
-          .forEach(method -> enter(method, arguments.passedTo(callee)));
+      var passed = (BitSet) shared.clone();
+      // An object that is being constructed is never shared.
+      if (callee.name().equals("<init>")) passed.clear(0);
+      targets.computeIfAbsent(callee, code::targets).forEach(method -> enter(method, passed));
     }
     for (MemberRef method : inJdk(callee)) {
-      BitSet changed = Mutators.changed(method, isStatic, arguments.shared());
-      if (!changed.isEmpty()) {
-        report(place, changed, callee + " changes an object from outside the rule");
-      } else if (!isStatic && arguments.shared().get(0) && VIEWS.matcher(method.name()).matches()) {
-        views.add(place.site());
+      if (shared.stream().anyMatch(slot -> Mutators.changes(method, isStatic, slot))) {
+        report(where, callee + " changes an object from outside the rule");
       }
     }
   }
 
-  private void report(Place place, BitSet slots, String change) {
-    changes.computeIfAbsent(place.site(), _ -> new BitSet()).or(slots);
-    problems.add(place.where() + ": " + change + ADVICE);
+  private void report(String where, String change) {
+    problems.add(where + ": " + change + ADVICE);
   }
 }

@@ -88,7 +88,7 @@ public final class Hashes {
         : _ -> false;
   }
 
-  private static Method hashCodeOf(Class<?> type) {
+  static Method hashCodeOf(Class<?> type) {
     try {
       return type.getMethod("hashCode");
     } catch (NoSuchMethodException e) {

@@ -3,6 +3,7 @@ package blackboard.program.standins;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.FormatStyle;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Currency;
 import java.util.Locale;
@@ -93,7 +94,8 @@ public final class Portable {
 
   /** For {@link String#format(String, Object...)}. */
   public static String format(String pattern, Object[] values) {
-    return String.format(LOCALE, pattern, values);
+    String text = String.format(LOCALE, pattern, values);
+    return values == null ? text : Identities.masked(text, Arrays.asList(values));
   }
 
   /** For {@link String#formatted}. */

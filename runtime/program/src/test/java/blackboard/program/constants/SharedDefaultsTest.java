@@ -1,4 +1,4 @@
-package blackboard.program.purity;
+package blackboard.program.constants;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,180 @@
+package blackboard.program.constants;
+
+import static java.lang.constant.ConstantDescs.CD_CallSite;
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import blackboard.program.bytecode.MemberRef;
+import blackboard.program.bytecode.ProgramCode;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Writes one method's instructions, with a question to {@link Constants} wherever one could change
+ * a constant. It goes only by declared types, so it never has to know where a value came from.
+ */
+public final class Guards {
+  static final ClassDesc OBJECTS = CD_Object.arrayType();
+
+  private static final DirectMethodHandleDesc LINK =
+      ConstantDescs.ofCallsiteBootstrap(
+          ClassDesc.of(Constants.class.getName()), "link", CD_CallSite);
+
+  private final ProgramCode code;
+  private final Set<ClassDesc> guarded;
+  private final int spare;
+  private final CodeBuilder to;
+
+  /** In a constructor, how many objects await theirs. No call can be given its own before that. */
+  private int unconstructed;
+
+  private boolean isOwnUnconstructed;
+
+  /**
+   * For one method.
+   *
+   * @param guarded the {@linkplain Survey#types types} of the program's constants
+   * @param spare the first local variable that the method does not use
+   */
+  public Guards(ProgramCode code, Set<ClassDesc> guarded, String method, int spare, CodeBuilder to) {
+    this.code = code;
+    // Every initializer has run before there are constants.
+    this.guarded = method.equals(ConstantDescs.CLASS_INIT_NAME) ? Set.of() : guarded;
+    this.spare = spare;
+    this.to = to;
+    isOwnUnconstructed = method.equals(ConstantDescs.INIT_NAME);
+  }
+
+  /** Must get every instruction in turn, with what would write it unguarded. */
+  public void write(Instruction step, Runnable plain) {
+    switch (step) {
+      case ArrayStoreInstruction store when isGuardedArray(store.typeKind()) ->
+          guardElement(store.typeKind().asLoadable());
+      case FieldInstruction field
+          when field.opcode() == Opcode.PUTFIELD
+              && !isOwnUnconstructed
+              && guarded.contains(field.owner().asSymbol()) ->
+          guardField(field);
+      case NewObjectInstruction _ -> unconstructed++;
+      case InvokeInstruction invoked -> {
+        if (invoked.name().equalsString(ConstantDescs.INIT_NAME) && unconstructed-- == 0) {
+          isOwnUnconstructed = false;
+        }
+        writeCall(
+            new OutsideCall(code, guarded, MemberRef.of(invoked.method()), invoked.opcode()), plain);
+        return;
+      }
+      default -> {}
+    }
+    plain.run();
+  }
+
+  private boolean isGuardedArray(TypeKind element) {
+    return guarded.contains(element.upperBound().arrayType())
+        || (element == TypeKind.BYTE && guarded.contains(CD_boolean.arrayType()));
+  }
+
+  private void guardElement(TypeKind value) {
+    to.storeLocal(value, spare).dup2().loadLocal(value, spare);
+    ask("storeElement", CD_void, CD_Object, CD_int, value.upperBound());
+    to.loadLocal(value, spare);
+  }
+
+  private void guardField(FieldInstruction field) {
+    TypeKind value = kindOf(field.typeSymbol());
+    to.storeLocal(value, spare).dup().dup().getfield(field.field()).loadLocal(value, spare);
+    ask("storeField", CD_void, CD_Object, value.upperBound(), value.upperBound());
+    to.loadLocal(value, spare);
+  }
+
+  private void writeCall(OutsideCall call, Runnable plain) {
+    if (!call.needsGuard()) {
+      plain.run();
+      return;
+    }
+    int[] locals = spill(call.operands);
+    int free = locals[call.operands.size()];
+    var afterwards = new ArrayList<Runnable>();
+    for (int i = 0; i < call.operands.size(); i++) {
+      ClassDesc type = call.operands.get(i);
+      int local = locals[i];
+      to.loadLocal(kindOf(type), local);
+      switch (call.useOf(i)) {
+        case READ -> {}
+        case CHANGED -> {
+          to.dup();
+          ask("requireOwn", CD_Object, CD_Object).pop();
+        }
+        case TRIED -> {
+          int tried = free++;
+          to.loadConstant(type);
+          ask("copyIfConstant", CD_Object, CD_Object, CD_Class).checkcast(type).dup().astore(tried);
+          afterwards.add(() -> {
+            to.aload(local).aload(tried);
+            ask("requireUnchanged", CD_void, CD_Object, CD_Object);
+          });
+        }
+        case VIEWED -> afterwards.add(() -> guardView(call, local));
+        case MAKES_TARGET -> ask("guardMaker", type, type);
+      }
+      if (call.buildsFunction() && !type.isPrimitive()) {
+        afterwards.add(() -> {
+          to.dup().aload(local);
+          ask("notePart", CD_void, CD_Object, CD_Object);
+        });
+      }
+    }
+    plain.run();
+    afterwards.forEach(Runnable::run);
+  }
+
+  private void guardView(OutsideCall call, int viewed) {
+    to.aload(viewed);
+    if (call.givesEntries()) {
+      ask("guardEntries", CD_Object, CD_Object, CD_Object);
+    } else {
+      to.loadConstant(call.result);
+      ask("guardView", CD_Object, CD_Object, CD_Object, CD_Class);
+    }
+    to.checkcast(call.result);
+  }
+
+  /** Moves the operands from the stack into spare locals. Gives those, and the next free one. */
+  private int[] spill(List<ClassDesc> operands) {
+    int[] locals = new int[operands.size() + 1];
+    locals[0] = spare;
+    for (int i = 0; i < operands.size(); i++) {
+      locals[i + 1] = locals[i] + kindOf(operands.get(i)).slotSize();
+    }
+    for (int i = operands.size() - 1; i >= 0; i--) {
+      to.storeLocal(kindOf(operands.get(i)), locals[i]);
+    }
+    return locals;
+  }
+
+  private CodeBuilder ask(String question, ClassDesc result, ClassDesc... operands) {
+    return to.invokedynamic(
+        DynamicCallSiteDesc.of(LINK, question, MethodTypeDesc.of(result, operands)));
+  }
+
+  private static TypeKind kindOf(ClassDesc type) {
+    return TypeKind.from(type).asLoadable();
+  }
+}

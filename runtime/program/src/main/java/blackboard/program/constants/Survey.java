@@ -1,0 +1,142 @@
+package blackboard.program.constants;
+
+import blackboard.program.budget.ProgramLoader;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.Buffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the changeable objects that a program's initializers and {@code define} have left. */
+final class Survey {
+  /** An object, and whether the program holds it or only the runtime does. */
+  private record Found(Object object, boolean isPrograms) {}
+
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          var fields = new ArrayList<Field>();
+          for (Class<?> each = type;
+              each != null && !each.getModule().isNamed();
+              each = each.getSuperclass()) {
+            fields.addAll(declaredBy(each, false));
+          }
+          return fields;
+        }
+      };
+
+  final List<Object> changeable = new ArrayList<>();
+  private final Constants constants;
+  private final ArrayDeque<Found> unread = new ArrayDeque<>();
+  private final Set<Object> ofProgram = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Object> ofRuntime = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Starts from the static fields of a program's classes, and from the runtime's objects. */
+  Survey(Constants constants, List<Class<?>> classes, Object root) {
+    this.constants = constants;
+    reach(root, false);
+    for (Class<?> type : classes) {
+      for (Field field : declaredBy(type, true)) {
+        // No source can name the compiler's tables for enums.
+        if (!field.isSynthetic()) reach(valueOf(field, null), true);
+      }
+    }
+    while (!unread.isEmpty()) {
+      Found found = unread.remove();
+      if (found.isPrograms && isChangeable(found.object)) changeable.add(found.object);
+      forEachPart(found.object, part -> reach(part, found.isPrograms));
+    }
+  }
+
+  /** Every type as which the program's code could hold one of the objects. */
+  Set<ClassDesc> types() {
+    var types = new HashSet<ClassDesc>();
+    changeable.stream().map(Object::getClass).distinct().forEach(it -> addWithParents(it, types));
+    return types;
+  }
+
+  private static void addWithParents(@Nullable Class<?> type, Set<ClassDesc> types) {
+    if (type == null) return;
+    type.describeConstable().ifPresent(types::add);
+    if (Object[].class.isAssignableFrom(type)) types.add(Guards.OBJECTS);
+    addWithParents(type.getSuperclass(), types);
+    Arrays.stream(type.getInterfaces()).forEach(parent -> addWithParents(parent, types));
+  }
+
+  private void reach(@Nullable Object object, boolean fromProgram) {
+    if (object == null || JdkObjects.isPlainValue(object) || object instanceof ClassLoader) return;
+    ClassLoader loader = object.getClass().getClassLoader();
+    boolean isPrograms =
+        loader instanceof ProgramLoader
+            || (fromProgram && (loader == null || JdkObjects.isContainer(object)));
+    if ((isPrograms ? ofProgram : ofRuntime).add(object)) unread.add(new Found(object, isPrograms));
+  }
+
+  private static boolean isChangeable(Object object) {
+    return JdkObjects.canChange(object)
+        || FIELDS.get(object.getClass()).stream()
+            .anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
+  }
+
+  private void forEachPart(Object object, Consumer<@Nullable Object> action) {
+    FIELDS.get(object.getClass()).forEach(field -> action.accept(valueOf(field, object)));
+    constants.partsOf(object).forEach(action);
+    // A collection that a program has built from scratch may have no end, but it has fields.
+    if (JdkObjects.isFromScratch(object)) return;
+    try {
+      forEachElement(object, action);
+    } catch (RuntimeException _) {
+      // Such as a sublist whose list has grown since. No task can read it either.
+    }
+  }
+
+  private static void forEachElement(Object object, Consumer<@Nullable Object> action) {
+    switch (object) {
+      case Object[] array -> Arrays.asList(array).forEach(action);
+      case List<?> copies when copies.getClass().getSimpleName().equals("CopiesList") ->
+          copies.stream().limit(1).forEach(action);
+      case Collection<?> items -> items.forEach(action);
+      case Map<?, ?> map -> map.forEach((key, value) -> Arrays.asList(key, value).forEach(action));
+      case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue()).forEach(action);
+      case Optional<?> optional -> optional.ifPresent(action);
+      case Buffer buffer when buffer.hasArray() -> action.accept(buffer.array());
+      default -> {}
+    }
+    switch (object) {
+      case SortedMap<?, ?> map -> action.accept(map.comparator());
+      case SortedSet<?> set -> action.accept(set.comparator());
+      case PriorityQueue<?> queue -> action.accept(queue.comparator());
+      default -> {}
+    }
+  }
+
+  private static List<Field> declaredBy(Class<?> type, boolean statics) {
+    return Arrays.stream(type.getDeclaredFields())
+        .filter(it -> Modifier.isStatic(it.getModifiers()) == statics && it.trySetAccessible())
+        .toList();
+  }
+
+  private static @Nullable Object valueOf(Field field, @Nullable Object object) {
+    try {
+      return field.get(object);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read " + field, e);
+    }
+  }
+}
