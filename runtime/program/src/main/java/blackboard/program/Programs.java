@@ -3,10 +3,10 @@ package blackboard.program;
 import blackboard.api.Program;
 import blackboard.program.budget.Budget;
 import blackboard.program.budget.HeapGauge;
-import blackboard.program.constants.GuardedLoader;
 import blackboard.program.budget.Watchdog;
 import blackboard.program.bytecode.JdkClasses;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.constants.GuardedLoader;
 import blackboard.program.error.ProgramException;
 import blackboard.program.purity.IdentityHashes;
 import blackboard.program.purity.Initializers;
@@ -75,7 +75,8 @@ public final class Programs {
   }
 
   private static List<Layout.Type> typesOfCopy(ProgramCode code) {
-    Class<?> main = loadClasses(code, () -> Rewriter.insertShowingIdentities(code, HeapGauge.IS_SMALL));
+    Class<?> main =
+        loadClasses(code, () -> Rewriter.insertShowingIdentities(code, HeapGauge.IS_SMALL));
     return define(main, null).layout().types();
   }
 

@@ -75,7 +75,8 @@ final class Rewriter {
   private final Set<ClassDesc> guarded;
   private final boolean hidesIdentities;
 
-  private Rewriter(ProgramCode code, Set<ClassDesc> guarded, boolean hidesIdentities, boolean smallHeap) {
+  private Rewriter(
+      ProgramCode code, Set<ClassDesc> guarded, boolean hidesIdentities, boolean smallHeap) {
     this.hidesIdentities = hidesIdentities;
     this.guarded = guarded;
     this.code = code;
@@ -151,10 +152,16 @@ final class Rewriter {
         };
     return files.transformClass(
         type,
-        methods.andThen(ClassTransform.endHandler(it -> references.addLambdas(it, standIns::write))));
+        methods.andThen(
+            ClassTransform.endHandler(it -> references.addLambdas(it, standIns::write))));
   }
 
-  private void rewrite(CodeAttribute body, MethodModel method, boolean roomy, References references, CodeBuilder to) {
+  private void rewrite(
+      CodeAttribute body,
+      MethodModel method,
+      boolean roomy,
+      References references,
+      CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {

@@ -53,7 +53,8 @@ public final class Guards {
    * @param guarded the {@linkplain Survey#types types} of the program's constants
    * @param spare the first local variable that the method does not use
    */
-  public Guards(ProgramCode code, Set<ClassDesc> guarded, String method, int spare, CodeBuilder to) {
+  public Guards(
+      ProgramCode code, Set<ClassDesc> guarded, String method, int spare, CodeBuilder to) {
     this.code = code;
     // Every initializer has run before there are constants.
     this.guarded = method.equals(ConstantDescs.CLASS_INIT_NAME) ? Set.of() : guarded;
@@ -78,7 +79,8 @@ public final class Guards {
           isOwnUnconstructed = false;
         }
         writeCall(
-            new OutsideCall(code, guarded, MemberRef.of(invoked.method()), invoked.opcode()), plain);
+            new OutsideCall(code, guarded, MemberRef.of(invoked.method()), invoked.opcode()),
+            plain);
         return;
       }
       default -> {}

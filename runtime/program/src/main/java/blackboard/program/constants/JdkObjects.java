@@ -92,7 +92,8 @@ final class JdkObjects {
         @Override
         protected Boolean computeValue(Class<?> type) {
           return !isFromScratch(type)
-              && (Iterator.class.isAssignableFrom(type) || !UNMODIFIABLE.matcher(type.getName()).matches())
+              && (Iterator.class.isAssignableFrom(type)
+                  || !UNMODIFIABLE.matcher(type.getName()).matches())
               && (Collection.class.isAssignableFrom(type)
                   || Map.class.isAssignableFrom(type)
                   || STATEFUL.stream().anyMatch(it -> it.isAssignableFrom(type)));

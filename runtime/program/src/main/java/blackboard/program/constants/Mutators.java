@@ -17,14 +17,16 @@ public final class Mutators {
           "java/util/((Splittable)?Random|random/.*)", "isDeprecated\\(.*",
           "java/util/(StringTokenizer|.*Iterator(\\$.*)?)", "(has\\w+|countTokens)\\(.*",
           "java/util/Spliterator(\\$.*)?", "(characteristics|estimateSize|get\\w+|has\\w+)\\(.*",
-          "java/(util/stream/\\w*Stream\\$|time/format/DateTimeFormatter)Builder", "toFormatter\\(.*",
+          "java/(util/stream/\\w*Stream\\$|time/format/DateTimeFormatter)Builder",
+              "toFormatter\\(.*",
           "java/util/zip/.*", "getValue\\(.*",
           "java/nio/charset/Charset(En|De)coder", "(charset|\\w+Per(Char|Byte))\\(.*",
           "java/nio/\\w*Buffer",
               "get\\w*\\(I.*|(position|limit|order)\\(\\).*|(capacity|remaining|has\\w+|is\\w+|as\\w+"
                   + "|array\\w*|slice|duplicate|compareTo|mismatch|charAt|chars|length|subSequence)\\(.*");
 
-  private static final Pattern ALWAYS_READS = Pattern.compile("<init>|equals|hashCode|toString|getClass");
+  private static final Pattern ALWAYS_READS =
+      Pattern.compile("<init>|equals|hashCode|toString|getClass");
   private static final Pattern CONTAINER =
       Pattern.compile(
           "java/(lang/(Appendable|StringBu(ilder|ffer))|util/(?!Optional|function/|stream/|regex/).*)");
@@ -136,7 +138,6 @@ public final class Mutators {
         return !(method.name() + method.descriptor()).matches(machine.getValue());
       }
     }
-    return CONTAINER.matcher(method.owner()).matches()
-        && changesContainer(method.name());
+    return CONTAINER.matcher(method.owner()).matches() && changesContainer(method.name());
   }
 }

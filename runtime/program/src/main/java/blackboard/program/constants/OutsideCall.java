@@ -66,7 +66,8 @@ final class OutsideCall {
 
   boolean needsGuard() {
     return !outside.isEmpty()
-        && (buildsFunction() || IntStream.range(0, operands.size()).anyMatch(i -> useOf(i) != Use.READ));
+        && (buildsFunction()
+            || IntStream.range(0, operands.size()).anyMatch(i -> useOf(i) != Use.READ));
   }
 
   Use useOf(int operand) {
@@ -76,7 +77,8 @@ final class OutsideCall {
     if (!guarded.contains(type)) return Use.READ;
     boolean isStatic = opcode == Opcode.INVOKESTATIC;
     int slot =
-        firstSlot + operands.stream().limit(operand).mapToInt(it -> TypeKind.from(it).slotSize()).sum();
+        firstSlot
+            + operands.stream().limit(operand).mapToInt(it -> TypeKind.from(it).slotSize()).sum();
     if (outside.stream().anyMatch(it -> Mutators.mayChange(it, isStatic, slot))) {
       return opcode == Opcode.INVOKESPECIAL ? Use.CHANGED : Use.TRIED;
     }

@@ -57,7 +57,8 @@ public final class References {
       return element;
     }
     Opcode opcode = OPCODES.get(target.kind());
-    if (opcode == null || !new OutsideCall(code, guarded, MemberRef.of(target), opcode).needsGuard()) {
+    if (opcode == null
+        || !new OutsideCall(code, guarded, MemberRef.of(target), opcode).needsGuard()) {
       return element;
     }
     // A static method must take what is captured as exactly that type.

@@ -39,9 +39,20 @@ import org.jspecify.annotations.Nullable;
 final class Views {
   private static final List<Class<?>> INTERFACES =
       List.of(
-          NavigableMap.class, SortedMap.class, SequencedMap.class, Map.class, NavigableSet.class,
-          SortedSet.class, SequencedSet.class, Set.class, List.class, Deque.class, Queue.class,
-          SequencedCollection.class, Collection.class, RandomAccess.class);
+          NavigableMap.class,
+          SortedMap.class,
+          SequencedMap.class,
+          Map.class,
+          NavigableSet.class,
+          SortedSet.class,
+          SequencedSet.class,
+          Set.class,
+          List.class,
+          Deque.class,
+          Queue.class,
+          SequencedCollection.class,
+          Collection.class,
+          RandomAccess.class);
 
   /** Of a proxy with a class's interfaces. Finding it costs more than a short loop over a view. */
   private static final ClassValue<Constructor<?>> PROXIES =

@@ -89,7 +89,9 @@ public final class Identities {
   /** For one of the hashes from which a program's own {@code hashCode} makes its result. */
   public static int part(@Nullable Object value) {
     if (value == null) return 0;
-    return Hashes.isPlain(value) ? value.hashCode() : HASHES.get(value.getClass()).applyAsInt(value);
+    return Hashes.isPlain(value)
+        ? value.hashCode()
+        : HASHES.get(value.getClass()).applyAsInt(value);
   }
 
   /** The same for {@link Objects#hash}. */

@@ -106,7 +106,9 @@ public final class IdentityCalls {
     if (!made.bootstrapMethod().owner().displayName().equals("ObjectMethods")) return false;
     List<DirectMethodHandleDesc> fields =
         made.bootstrapArgs().stream().skip(2).map(DirectMethodHandleDesc.class::cast).toList();
-    if (fields.stream().map(IdentityCalls::typeOf).allMatch(it -> it.isPrimitive() || it.equals(CD_String))) {
+    if (fields.stream()
+        .map(IdentityCalls::typeOf)
+        .allMatch(it -> it.isPrimitive() || it.equals(CD_String))) {
       return false;
     }
     to.iconst_0();
@@ -145,7 +147,9 @@ public final class IdentityCalls {
     return switch (call) {
       case "hashCode()I" -> handle("hashOfObject", HASH.descriptorString());
       case "toString()Ljava/lang/String;" ->
-          isBuilder ? Optional.empty() : handle("textOfObject", "(Ljava/lang/Object;)Ljava/lang/String;");
+          isBuilder
+              ? Optional.empty()
+              : handle("textOfObject", "(Ljava/lang/Object;)Ljava/lang/String;");
       case "append(Ljava/lang/Object;)Ljava/lang/StringBuilder;" ->
           isBuilder
               ? handle("append", "(Ljava/lang/StringBuilder;" + member.descriptor().substring(1))

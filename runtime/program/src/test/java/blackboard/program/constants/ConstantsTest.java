@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.program.budget.ProgramLoader;
 import blackboard.program.Programs;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.Sources;
+import blackboard.program.budget.ProgramLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -197,8 +197,9 @@ class ConstantsTest {
   private Schema load(List<String> bodies) {
     String rules =
         bodies.stream()
-            .map(body -> "p.rule(\"%d\", jobs).fire((j, out) -> { All c = pick(j); %s });"
-                .formatted(bodies.indexOf(body), body))
+            .map(body ->
+                "p.rule(\"%d\", jobs).fire((j, out) -> { All c = pick(j); %s });"
+                    .formatted(bodies.indexOf(body), body))
             .collect(Collectors.joining());
     String define =
         """
@@ -224,7 +225,9 @@ class ConstantsTest {
             DynamicTest.dynamicTest(
                 CHANGES.get(i),
                 () -> {
-                  assertThatCode(() -> run(rules.get(i), false)).as(CHANGES.get(i)).doesNotThrowAnyException();
+                  assertThatCode(() -> run(rules.get(i), false))
+                      .as(CHANGES.get(i))
+                      .doesNotThrowAnyException();
                   assertThatThrownBy(() -> run(rules.get(i), true), CHANGES.get(i))
                       .isInstanceOf(UnsupportedOperationException.class);
                   run(rules.getLast(), true);
@@ -247,7 +250,8 @@ class ConstantsTest {
   @Test
   void onlyTheTypesOfChangeableConstantsAreGuarded() {
     String body = "(new int[1])[0]++; new ArrayList<Long>().add(1L);";
-    String fixed = "static final int[] NONE = {}; static final Map<Long, Job> JOBS = Map.of(1L, new Job(1));";
+    String fixed =
+        "static final int[] NONE = {}; static final Map<Long, Job> JOBS = Map.of(1L, new Job(1));";
 
     assertThat(codeOf(fixed, body)).doesNotContain("storeElement", "copyIfConstant");
     assertThat(codeOf("static final int[] ONE = {1};", body))

@@ -37,7 +37,10 @@ class IdentitiesTest {
   /** The values of some expressions, in a newly loaded copy of the program. */
   private String valuesOf(String expressions) {
     String body = "throw new IllegalStateException(List.of(%s).toString());".formatted(expressions);
-    Schema schema = Programs.load(Sources.rule(folder, MEMBERS, "int[] unshared = {1};", "if (unshared[0] > 0) " + body), null);
+    Schema schema =
+        Programs.load(
+            Sources.rule(folder, MEMBERS, "int[] unshared = {1};", "if (unshared[0] > 0) " + body),
+            null);
     Throwable thrown = catchThrowable(() -> Sources.run(schema));
     assertThat(thrown).isInstanceOf(IllegalStateException.class);
     return thrown.getMessage();
