@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -48,8 +47,8 @@ public final class Constants {
   }
 
   // These change only while the program loads.
-  private final Map<Class<?>, Group> groups = new IdentityHashMap<>();
-  private @Nullable Map<Object, List<Object>> hiddenParts = new IdentityHashMap<>();
+  private final IdentityHashMap<Class<?>, Group> groups = new IdentityHashMap<>();
+  private @Nullable IdentityHashMap<Object, List<Object>> hiddenParts = new IdentityHashMap<>();
 
   // By a hash of their length: two arrays, and whether there are more. A test of these alone is
   // moved out of a loop of stores, which then still runs in vector registers.
