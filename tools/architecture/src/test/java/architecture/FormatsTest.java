@@ -58,8 +58,7 @@ class FormatsTest {
     "core.log.Frames, VERSION, 1",
     "net.FrameDecoder, VERSION, 3",
     "core.mesh.Handshake, VERSION, 4",
-    "client.backup.BackupFile, FORMAT_OF_LEVEL_4, 3",
-    "client.backup.BackupFile, FORMAT_OF_LEVEL_5, 4"
+    "client.backup.BackupFile, FORMAT_BELOW_LEVEL, 1"
   })
   void releasedLevelsKeepTheirVersions(String owner, String name, int version)
       throws ReflectiveOperationException {

@@ -35,7 +35,7 @@ final class ShapeList {
    * The lists up to level 4 name inner sealed types, and lack the fields that records grew later.
    */
   static Collection<String> nested() {
-    return new ShapeList(FormatLevel.V4, ShapeList::directCases).lines();
+    return new ShapeList(FormatLevel.UNNAMED, ShapeList::directCases).lines();
   }
 
   private static Stream<Class<?>> directCases(Class<?> sealed) {

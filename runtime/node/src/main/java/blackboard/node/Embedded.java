@@ -126,15 +126,12 @@ public final class Embedded implements AutoCloseable {
   }
 
   /**
-   * The same, but an empty folder starts at this format level. At 5 it behaves as a cluster does
-   * whose upgrade from 0.5.0 is not finalized.
+   * The same, but an empty folder starts at this format level. At 6 it behaves as a cluster does
+   * whose upgrade from 0.6.0 is not finalized.
    */
   public static Embedded start(Path data, int level) {
-    if (level < FormatLevel.V4.number() || level > FormatLevel.NEWEST.number()) {
-      throw new IllegalArgumentException("the level is 4, 5 or 6, not " + level);
-    }
     try {
-      return new Embedded(data, false, new FormatLevel(level), false);
+      return new Embedded(data, false, FormatLevel.writable(level), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -63,7 +63,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--level",
       paramLabel = "N",
       description =
-          "For a new cluster: 5 lets 0.5.0's nodes and clients in. Default: ${DEFAULT-VALUE}.")
+          "For a new cluster: 6 lets 0.6.0's nodes and clients in. Default: ${DEFAULT-VALUE}.")
   private int level = FormatLevel.NEWEST.number();
 
   @Option(
@@ -168,8 +168,8 @@ final class NodeCommand implements Callable<Integer> {
     if (id < 0 || cores < 1 || rebuildAfterSeconds < 1) {
       throw new CommandException("--id, --cores and --rebuild-after must be positive");
     }
-    if (level < FormatLevel.V4.number() || level > FormatLevel.NEWEST.number()) {
-      throw new CommandException("--level is 4, 5 or 6, not " + level);
+    if (level < FormatLevel.FLOOR.number() || level > FormatLevel.NEWEST.number()) {
+      throw new CommandException("--level is 6 or 7, not " + level);
     }
     if (advertise == null && isWildcard(listen)) {
       throw new CommandException(

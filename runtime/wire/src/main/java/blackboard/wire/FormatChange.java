@@ -14,6 +14,10 @@ public enum FormatChange {
   RETRY_MARKS(7),
   /** A completion announces its outputs to their partitions before it is saved. */
   ANNOUNCED_OUTPUTS(7),
+  /**
+   * The applications that ship with this release deploy their rules, which the last may not load.
+   */
+  BUNDLED_RULES(7),
   ;
 
   private final int level;

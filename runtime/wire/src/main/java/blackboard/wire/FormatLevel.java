@@ -6,25 +6,30 @@ package blackboard.wire;
  * the rise late does no harm, and connections negotiate nothing.
  */
 public record FormatLevel(int number) {
-  /** The formats of 0.4.0. */
-  public static final FormatLevel V4 = new FormatLevel(4);
-
-  /** The formats of 0.5.0. */
-  public static final FormatLevel V5 = new FormatLevel(5);
-
-  public static final FormatLevel V6 = new FormatLevel(6);
+  /** What a process or a stored state is at that names no level. */
+  public static final FormatLevel UNNAMED = new FormatLevel(4);
 
   /** The lowest that this build writes, which is that of the last release. */
-  public static final FormatLevel FLOOR = V6;
+  public static final FormatLevel FLOOR = new FormatLevel(6);
 
   /** The highest that this build reads, at which a new cluster starts. */
   public static final FormatLevel NEWEST = new FormatLevel(7);
+
+  /** A level at which a new cluster may start. */
+  public static FormatLevel writable(int number) {
+    if (number < FLOOR.number || number > NEWEST.number) {
+      throw new IllegalArgumentException(
+          "the level is %d or %d, not %d".formatted(FLOOR.number, NEWEST.number, number));
+    }
+    return new FormatLevel(number);
+  }
 
   /** Whether a process at this level may write or rely on what the change brings. */
   public boolean has(FormatChange change) {
     return number >= change.level();
   }
 
+  /** Only for the code that carries an upgrade out. All other code asks {@link #has}. */
   public boolean isAtLeast(FormatLevel other) {
     return number >= other.number;
   }

@@ -28,9 +28,6 @@ final class Arrivals {
   /** In a space with runs, this has only the value with which each run left a row. */
   private final List<Value> possible = new ArrayList<>();
 
-  /** This also has the half-done values, which a cluster reports until it is finalized. */
-  private final List<Value> everStored = new ArrayList<>();
-
   /** The rows that the present task has stored, each with what it held before the task. */
   private final Map<Row, List<Value>> touched = new LinkedHashMap<>();
 
@@ -46,7 +43,7 @@ final class Arrivals {
 
   void add(Value value) {
     editing(value);
-    everStored.add(value);
+
     possible.add(value);
     certain.add(value);
   }
@@ -77,7 +74,7 @@ final class Arrivals {
 
   /** A task is about to store a row. */
   void storing(Value value) {
-    everStored.add(value);
+
     if (!schema.inRuns()) possible.add(value);
     touched.computeIfAbsent(rowOf(value), this::now);
   }
@@ -99,7 +96,7 @@ final class Arrivals {
     List.copyOf(storedInRun.keySet()).forEach(this::settle);
     TupleType type = Objects.requireNonNull(schema.type(watch.type()));
     List<Value> seen = watch.seen().stream().map(tuple -> Value.of(type, tuple)).toList();
-    List<Value> allowed = of(type, watch.beganFinalized() ? possible : everStored);
+    List<Value> allowed = of(type, possible);
     List<Value> missed = Multiset.of(of(type, certain)).without(seen);
     List<Value> extra = Multiset.of(seen).without(allowed);
     verdict.check(

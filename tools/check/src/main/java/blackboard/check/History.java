@@ -39,12 +39,8 @@ public final class History {
   /** A take that found nothing in its scope. */
   public record Miss(Span span, Predicate<Record> scope) {}
 
-  /**
-   * All that a watch of one type has seen, since before the space's first write.
-   *
-   * @param beganFinalized whether the cluster had no upgrade to finalize by then
-   */
-  public record Watch(Class<? extends Record> type, List<Record> seen, boolean beganFinalized) {}
+  /** All that a watch of one type has seen, since before the space's first write. */
+  public record Watch(Class<? extends Record> type, List<Record> seen) {}
 
   /** An await that answered "finished", and what a read found straight afterwards. */
   public record Finish(Span span, List<Record> seen) {}

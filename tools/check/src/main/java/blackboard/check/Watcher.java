@@ -18,8 +18,8 @@ public final class Watcher {
     this.type = type;
   }
 
-  public CompletableFuture<?> start(Session session, boolean isFinalized) {
-    session.history.watches.add(new History.Watch(type, seen, isFinalized));
+  public CompletableFuture<?> start(Session session) {
+    session.history.watches.add(new History.Watch(type, seen));
     return session.insist(space -> space.watch(Match.of(type))).thenAccept(it -> cursor = it);
   }
 

@@ -34,23 +34,18 @@ class ArrivalsTest {
 
   @Test
   void theWrittenValueAndThoseThatTheRunsLeftPass() {
-    assertThat(judge(true, 0, 2, 4).passed()).isTrue();
+    assertThat(judge(0, 2, 4).passed()).isTrue();
   }
 
   @Test
   void aHalfDoneValueAndASecondEventOfOneRunAreCaught() {
-    assertThat(judge(true, 0, 2, 3, 4).violations(Promise.ONCE)).isNotEmpty();
-    assertThat(judge(true, 0, 2, 2, 4).violations(Promise.ONCE)).isNotEmpty();
+    assertThat(judge(0, 2, 3, 4).violations(Promise.ONCE)).isNotEmpty();
+    assertThat(judge(0, 2, 2, 4).violations(Promise.ONCE)).isNotEmpty();
   }
 
   @Test
   void aRunThatIsLeftOutIsCaught() {
-    assertThat(judge(true, 0, 4).violations(Promise.ATOMIC)).isNotEmpty();
-  }
-
-  @Test
-  void untilTheUpgradeIsFinalizedEachStoredValuePasses() {
-    assertThat(judge(false, 0, 1, 2, 2, 3, 4).passed()).isTrue();
+    assertThat(judge(0, 4).violations(Promise.ATOMIC)).isNotEmpty();
   }
 
   private void runTasks(long run, long... values) {
@@ -65,10 +60,10 @@ class ArrivalsTest {
     return Value.of(schema.type(Gauge.class), new Gauge(0, value));
   }
 
-  private Verdict judge(boolean isFinalized, long... values) {
+  private Verdict judge(long... values) {
     List<Record> seen = Arrays.stream(values).<Record>mapToObj(it -> new Gauge(0, it)).toList();
     var verdict = new Verdict();
-    space.arrivals.check(new History.Watch(Gauge.class, seen, isFinalized), verdict);
+    space.arrivals.check(new History.Watch(Gauge.class, seen), verdict);
     return verdict;
   }
 }

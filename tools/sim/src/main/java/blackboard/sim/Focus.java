@@ -51,17 +51,17 @@ enum Focus {
   LONG,
   /** Clients move items and race merges under scans. The faults are as drawn. */
   SNAPSHOTS,
-  /** As drawn, in a cluster whose upgrade is never finalized. */
-  LEVEL_4;
+  /** As drawn, in a cluster that stays at the last release's level. */
+  FLOOR;
 
   /** Whether it leaves the mix of storms as it is. */
   boolean isEven() {
-    return this == NONE || this == LEVEL_4;
+    return this == NONE || this == FLOOR;
   }
 
   Plan apply(Plan drawn, Dice dice) {
     return switch (this) {
-      case NONE, LONG, LEVEL_4 -> drawn;
+      case NONE, LONG, FLOOR -> drawn;
       case TIERS ->
           new Plan(
               drawn.nodes(),

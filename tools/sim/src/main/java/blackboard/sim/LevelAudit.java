@@ -15,12 +15,14 @@ import java.util.Set;
  * operator asks for the upgrade to be finalized.
  */
 final class LevelAudit {
-  /** The kinds of rows that 0.4.0 keeps up in a partition's first tree. It would ignore others. */
-  private static final Set<Long> META_ROWS_OF_4 =
-      Set.of(0L, 1L, 2L, 4L, 5L, 9L, 16L, 24L, 32L, 33L, 34L, 35L, 39L, 40L, 41L, 42L, 43L, 56L);
-
-  /** Level 5 also has the entries of indexes, whose kinds are negative. */
-  private static final Set<Long> META_ROWS_ADDED_AT_5 = Set.of(64L, 65L, 80L, 81L, 96L);
+  /**
+   * The kinds of rows that the last release keeps up in a partition's first tree, beside the
+   * entries of indexes, whose kinds are negative. It would ignore others.
+   */
+  private static final Set<Long> RELEASED_META_ROWS =
+      Set.of(
+          0L, 1L, 2L, 4L, 5L, 9L, 16L, 24L, 32L, 33L, 34L, 35L, 39L, 40L, 41L, 42L, 43L, 56L, 64L,
+          65L, 80L, 81L, 82L, 83L, 96L, 120L, 147L, 148L);
 
   private final World world;
   private FormatLevel allowed;
@@ -46,7 +48,7 @@ final class LevelAudit {
       return;
     }
     world.coverage().count("levels: an entry was held to " + allowed);
-    if (entry[0] < FormatLevel.V4.number() || entry[0] > allowed.number()) {
+    if (entry[0] != allowed.number()) {
       fail("an entry of format " + entry[0]);
     }
     var in = new Input(entry);
@@ -60,9 +62,8 @@ final class LevelAudit {
         });
   }
 
-  private boolean isReleasedRow(long kind) {
-    return META_ROWS_OF_4.contains(kind)
-        || (allowed.isAtLeast(FormatLevel.V5) && (kind < 0 || META_ROWS_ADDED_AT_5.contains(kind)));
+  private static boolean isReleasedRow(long kind) {
+    return kind < 0 || RELEASED_META_ROWS.contains(kind);
   }
 
   /** It fails in an event of its own, since a future or a task would swallow what is thrown. */

@@ -11,7 +11,6 @@ import blackboard.check.Workload;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +41,6 @@ final class RandomWorkload implements Workload {
   private final OrderedWorkers orderedWorkers = new OrderedWorkers();
   private Optional<Connectors> connectors = Optional.empty();
   private List<RandomProgram> programs = List.of();
-  private boolean beginsFinalized;
 
   RandomWorkload(Dice dice, int mostTuplesPerWrite) {
     this(dice, mostTuplesPerWrite, false);
@@ -75,9 +73,9 @@ final class RandomWorkload implements Workload {
   }
 
   /** Makes the programs. The tier in place that a key lies in depends on the partitions. */
-  void fitTo(int partitions, FormatLevel level) {
-    beginsFinalized = level.isAtLeast(FormatLevel.V6);
-    boolean indexed = level.isAtLeast(FormatLevel.V5) && Math.floorMod(seed, 11) < 6;
+  void fitTo(int partitions) {
+
+    boolean indexed = Math.floorMod(seed, 11) < 6;
     programs =
         IntStream.rangeClosed(1, revisions)
             .mapToObj(it ->
@@ -86,7 +84,7 @@ final class RandomWorkload implements Workload {
             .toList();
   }
 
-  /** Gives some seeds connectors, which a cluster at level 4 would refuse. */
+  /** Gives some seeds connectors. */
   void allowConnectors(int partitions) {
     if (Math.floorMod(seed, 7) < 2) {
       connectors = Optional.of(new Connectors(keyCount, partitions));
@@ -117,7 +115,7 @@ final class RandomWorkload implements Workload {
     if (lasting) {
       session.changeOnlyUnderKeys();
     }
-    return allWatchers(watcher -> watcher.start(session, beginsFinalized));
+    return allWatchers(watcher -> watcher.start(session));
   }
 
   @Override

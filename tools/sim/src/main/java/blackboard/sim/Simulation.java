@@ -44,7 +44,7 @@ final class Simulation {
   private static final double LONG_SHARE = 0.008;
 
   /**
-   * The share of seeds that start at level 4, and the share of those that leave it in the storm.
+   * The share of seeds that start at the floor, and the share of those that leave it in the storm.
    */
   private static final double UPGRADING_SHARE = 0.4;
 
@@ -144,8 +144,8 @@ final class Simulation {
     this.world = world;
     this.plan = plan;
     if (plan.workload instanceof RandomWorkload random) {
-      random.fitTo(plan.partitions, first);
-      if (first.isAtLeast(FormatLevel.V5)) random.allowConnectors(plan.partitions);
+      random.fitTo(plan.partitions);
+      random.allowConnectors(plan.partitions);
     }
     Sizes sizes = Sizes.draw(world.dice()).startingAt(first);
     world.note(plan + " " + sizes);
@@ -166,14 +166,14 @@ final class Simulation {
     FormatLevel first = drawFirstLevel(focus, levels);
     boolean upgrades = !first.isAtLeast(FormatLevel.NEWEST);
     Simulation simulation = draw(world, focus, first);
-    if (upgrades && focus != Focus.LEVEL_4 && levels.chance(FINALIZING_SHARE)) {
+    if (upgrades && focus != Focus.FLOOR && levels.chance(FINALIZING_SHARE)) {
       simulation.finalizeAfterNanos = OptionalLong.of(levels.nextLong(simulation.plan.stormNanos));
     }
     return simulation;
   }
 
   private static FormatLevel drawFirstLevel(Focus focus, Dice levels) {
-    if (focus == Focus.LEVEL_4 || levels.chance(UPGRADING_SHARE)) return FormatLevel.FLOOR;
+    if (focus == Focus.FLOOR || levels.chance(UPGRADING_SHARE)) return FormatLevel.FLOOR;
     return FormatLevel.NEWEST;
   }
 
@@ -342,7 +342,7 @@ final class Simulation {
 
   private CompletableFuture<?> grow(Session session) {
     if (plan.stormNanos >= 10 * SECONDS || !world.dice().chance(0.1)) return completedFuture(true);
-    boolean nests = clients.operator().level().isAtLeast(FormatLevel.V5);
+    boolean nests = plan.stormNanos % 4 != 0;
     if (nests) world.coverage().count("program: a nested record gained a field");
     Growth growth = nests ? new GrowingLabels() : new GrowingProgram();
     return GrowingRecords.run(growth, world, clients, session, this::needsDeploy);
@@ -351,7 +351,7 @@ final class Simulation {
   private CompletableFuture<?> retryJobs(Session session) {
     // The choice takes no dice, so it leaves the other seeds' storms as they are.
     boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 11 == 1;
-    return isChosen && clients.operator().level().isAtLeast(FormatLevel.V5)
+    return isChosen
         ? RetriedJobs.run(world, clients, session, this::needsDeploy)
         : completedFuture(true);
   }

@@ -10,7 +10,6 @@ import blackboard.client.Match;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
 import blackboard.sim.TreeSum.Note;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -32,7 +31,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -280,11 +278,9 @@ class AcceptedLossTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,true", "2,true", "3,true", "2,false"})
-  void aLoneNodeKeepsACheckpointThatOnlyTheLostEndOfItsLogNames(
-      int checkpoints, boolean finalized) {
-    Script script =
-        new Script(1, 1, new TreeSum(false), finalized ? FormatLevel.V6 : FormatLevel.V5);
+  @ValueSource(ints = {1, 2, 3})
+  void aLoneNodeKeepsACheckpointThatOnlyTheLostEndOfItsLogNames(int checkpoints) {
+    Script script = new Script(1, 1, new TreeSum(false));
     stopAuditing(script);
     SimNode only = script.cluster.node(1);
     Set<String> seen = new HashSet<>();
@@ -299,8 +295,7 @@ class AcceptedLossTest {
     script.runFor(5 * SECONDS);
     restartWithout(only, "log-");
 
-    // Before level 6 this is a known issue.
-    assertThat(script.readAll(Note.class).size() > written * 9 / 10).isEqualTo(finalized);
+    assertThat(script.readAll(Note.class).size()).isGreaterThan(written * 9 / 10);
   }
 
   enum Newcomer {

@@ -4,7 +4,6 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.sim.TreeSum.Note;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
@@ -207,13 +206,6 @@ class CleanStopTest {
     assertThat(files.keySet().removeIf(name -> name.startsWith("checkpoint-1-"))).isTrue();
 
     restore(node(1), files);
-    assertUnsure(node(1));
-  }
-
-  @Test
-  void beforeTheUpgradeIsFinalizedNoTokenIsLeft() {
-    script = new Script(3, 2, new TreeSum(false), FormatLevel.V4);
-    restore(node(1), stopBesideDeadThird());
     assertUnsure(node(1));
   }
 

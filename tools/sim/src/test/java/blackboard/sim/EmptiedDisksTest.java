@@ -35,7 +35,7 @@ class EmptiedDisksTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyGroupWaitsAndThenGoesOnWithTheSurvivorsTuples(boolean finalized) {
-    FormatLevel level = finalized ? FormatLevel.V5 : FormatLevel.V4;
+    FormatLevel level = finalized ? FormatLevel.NEWEST : FormatLevel.FLOOR;
     Script script = new Script(3, 2, new TreeSum(false), level);
     script.cluster.nodes().forEach(node -> node.isAudited = false);
     writeBehindTheThird(script);

@@ -2,9 +2,8 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
+import static blackboard.wire.FormatLevel.FLOOR;
 import static blackboard.wire.FormatLevel.NEWEST;
-import static blackboard.wire.FormatLevel.V4;
-import static blackboard.wire.FormatLevel.V5;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.host.GroupStatus;
@@ -54,7 +53,7 @@ class HostTest {
 
   @BeforeEach
   void startAtTheLowestLevel() {
-    cluster.level = V4;
+    cluster.level = FLOOR;
   }
 
   @Test
@@ -217,9 +216,9 @@ class HostTest {
     byte[] write =
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
     cluster.node(4).kill();
-    cluster.level = V5;
-    List<Object> oldClient = knock(cluster.node(2), opening(V5), write);
-    List<Object> oldNode = knock(cluster.node(2), hello(7, 4, 2, V5, "node4:1").frame());
+    cluster.level = FLOOR;
+    List<Object> oldClient = knock(cluster.node(2), opening(FLOOR), write);
+    List<Object> oldNode = knock(cluster.node(2), hello(7, 4, 2, FLOOR, "node4:1").frame());
     assertThat(cluster.node(2).host.oldClients()).hasSize(1);
     assertThat(oldNode).hasOnlyElementsOfType(Handshake.Receipt.class);
 
@@ -227,12 +226,12 @@ class HostTest {
     cluster.node(2).host.reviewPeers();
     timeline.runFor(100 * MILLIS);
 
-    String why = Speaks.refusal(V5, NEWEST);
+    String why = Speaks.refusal(FLOOR, NEWEST);
     assertThat(oldClient).endsWith("closed");
     assertThat(oldNode).endsWith("closed");
-    assertThat(knock(cluster.node(1), opening(V5), write))
-        .containsExactly(new Envelope.Unread(-5, false, why), new Envelope.Unread(1, false, why));
-    assertThat(knock(cluster.node(1), hello(7, 4, 1, V5, "node4:1").frame()))
+    assertThat(knock(cluster.node(1), opening(FLOOR), write))
+        .containsExactly(new Envelope.Unread(-6, false, why), new Envelope.Unread(1, false, why));
+    assertThat(knock(cluster.node(1), hello(7, 4, 1, FLOOR, "node4:1").frame()))
         .containsExactly(new Handshake.Refusal(why));
     cluster.node(4).start();
     write(1);
@@ -290,7 +289,7 @@ class HostTest {
 
   private static Handshake hello(
       long cluster, int from, int to, FormatLevel speaks, String address) {
-    long session = speaks.equals(V4) ? 5 : (long) -speaks.number() << (Long.SIZE - Byte.SIZE);
+    long session = (long) -speaks.number() << (Long.SIZE - Byte.SIZE);
     var self = new Incarnation(from, 0, address, List.of(), 0);
     return new Handshake.Hello(cluster, self, to, 0, session);
   }

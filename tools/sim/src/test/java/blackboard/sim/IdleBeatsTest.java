@@ -10,13 +10,13 @@ import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.PeerMessage;
 import blackboard.core.mesh.Peers;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.control.Incarnation;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,19 +29,18 @@ class IdleBeatsTest {
   private int otherLinks;
   private boolean isSecondNeeded;
 
-  @ParameterizedTest
-  @CsvSource({"4, 60", "5, 30"})
-  void anIdleLinkBeatsSlowlyOnceTheUpgradeIsFinal(int level, long beats) {
-    Links _ = link(new FormatLevel(level));
+  @Test
+  void anIdleLinkBeatsSlowly() {
+    Links _ = link();
     long before = world.network().frameCount();
     world.timeline().runFor(6 * SECONDS);
-    assertThat(world.network().frameCount() - before).isBetween(beats - 2, beats + 2);
+    assertThat(world.network().frameCount() - before).isBetween(28L, 32L);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 150, 300, 450})
   void aPeerThatIsSentAFrameIsSoonDoubtedOnlyIfItIsSilent(int idleMillis) {
-    Links links = link(FormatLevel.V5);
+    Links links = link();
     world.timeline().runFor(idleMillis * MILLIS);
     assertThat(isDoubtedWithin(links, 1000)).isFalse();
 
@@ -62,7 +61,7 @@ class IdleBeatsTest {
     isLargeCluster = isLarge;
     heapBytes = heapMiB << 20;
     otherLinks = links;
-    Links first = link(FormatLevel.V5);
+    Links first = link();
     isSecondNeeded = true;
     // The peer has yet to hear of the group, and keeps to its slow beat.
     assertThat(world.timeline().runUntil(() -> !first.reachable(2), 6 * SECONDS)).isFalse();
@@ -77,22 +76,22 @@ class IdleBeatsTest {
   }
 
   /** Returns the first node's end. */
-  private Links link(FormatLevel level) {
+  private Links link() {
     world.weather().keepClocksTrue();
-    var second = new End(2, level);
+    var second = new End(2);
     second.start();
     for (int node = 3; node < 3 + otherLinks; node++) {
-      new End(node, level).start();
+      new End(node).start();
       second.links.send(node, new PeerMessage.Reconnected());
     }
-    var first = new End(1, level);
+    var first = new End(1);
     first.start();
     first.links.send(2, new PeerMessage.Reconnected());
     world.timeline().runFor(2 * SECONDS);
     return first.links;
   }
 
-  private record Cluster(int self, FormatLevel level, boolean isLargeCluster) implements Peers {
+  private record Cluster(int self, boolean isLargeCluster) implements Peers {
     @Override
     public Incarnation incarnation() {
       return new Incarnation(self, 0, SimNode.addressOf(self), List.of(), 0);
@@ -111,7 +110,7 @@ class IdleBeatsTest {
     private final SimProcess process;
     private final Links links;
 
-    End(int id, FormatLevel level) {
+    End(int id) {
       process =
           new SimProcess(
               SimNode.addressOf(id),
@@ -127,7 +126,7 @@ class IdleBeatsTest {
               new Loop(process),
               world.dice(),
               Limits.forHeap(heapBytes),
-              new Cluster(id, level, isLargeCluster),
+              new Cluster(id, isLargeCluster),
               this);
     }
 

@@ -1,7 +1,6 @@
 package blackboard.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -55,7 +54,7 @@ class LargeMergesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,5", "true,5", "false,6", "true,6"})
+  @CsvSource({"false,6", "true,6", "false,7", "true,7"})
   void aWriteIsSavedInPartsAndInOrder(boolean inRuns, int level) {
     Script script = filled(inRuns, new FormatLevel(level), 1);
     requireSmallEntries(script, script.space.write(lines("a", "b")));
@@ -63,7 +62,7 @@ class LargeMergesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {6, 7})
   void soIsAConnectorsBatch(int level) {
     Script script = filled(false, new FormatLevel(level), 1);
     List<Lines> lines = lines("a", "b");
@@ -78,7 +77,7 @@ class LargeMergesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {6, 7})
   void manyCallsAtOnceDoNotShareOneEntry(int level) {
     Script script = filled(false, new FormatLevel(level), 1);
     var calls = lines("a").stream().map(it -> script.space.once("k" + it.key).write(it));
@@ -123,22 +122,6 @@ class LargeMergesTest {
     var last = Match.of(Lines.class).where(Lines::key, KEYS - 1L);
     assertThat(script.await(script.space.take(last, 1, Duration.ZERO)))
         .containsExactly(new Lines(KEYS - 1, "ba" + TEXT));
-  }
-
-  @Test
-  void belowLevel6ACallThatCannotBeCutIsRefusedWhole() {
-    Script script = filled(false, FormatLevel.V5, 1);
-    assertThatThrownBy(() -> script.await(script.space.once("k").write(lines("a"))))
-        .hasMessageContainingAll("Refused", "send fewer tuples");
-    script.await(script.space.write(new Job(1)));
-    var job =
-        script
-            .await(script.space.lease(Match.of(Job.class), Duration.ofHours(1), Duration.ZERO))
-            .orElseThrow();
-    assertThatThrownBy(() -> script.await(script.space.complete(job.lease(), lines("a"))))
-        .hasMessageContainingAll("Refused", "send fewer tuples");
-    script.await(script.space.complete(job.lease(), List.of()));
-    requireEach(script, "");
   }
 
   record Sample(long sensor, long minute, byte[] bins) {}

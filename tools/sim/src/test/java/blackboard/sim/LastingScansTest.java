@@ -132,7 +132,7 @@ class LastingScansTest {
   /** At level 5 no pin outlives its process. */
   @Test
   void aBackupThatLosesItsSnapshotBeginsAgain() {
-    script = new Script(3, 20, new Items(false), FormatLevel.V5);
+    script = new Script(3, 20, new Items(false), FormatLevel.FLOOR);
     rows = 20;
     filler = "x".repeat(200_000);
     var _ = write();

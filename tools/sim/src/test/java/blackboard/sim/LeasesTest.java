@@ -21,7 +21,6 @@ import blackboard.program.Schema;
 import blackboard.sim.Depot.Done;
 import blackboard.sim.Depot.Job;
 import blackboard.sim.Depot.Total;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.space.Pauses;
 import blackboard.wire.space.SpaceSpec;
@@ -221,22 +220,6 @@ class LeasesTest {
 
     script.await(deploy(script, new Auditing()));
     Depot.endLongRun(script);
-    assertThat(script.readAll(Done.class)).hasSize(9);
-  }
-
-  /** Before level 6, outputs wait at their job's partition. */
-  @Test
-  void noRuleBeginsToReadAllOfABagWhileOutputsForItWaitForARun() {
-    Script script = new Script(3, 3, new Depot(true), FormatLevel.V5);
-    script.await(script.space.write(jobs(9)));
-    List<Leased<Job>> held = script.await(script.space.lease(JOBS, 9, TERM, Duration.ZERO));
-    Depot.beginLongRun(script);
-    script.await(script.space.complete(completions(held)));
-
-    assertThat(Depot.failureOf(script, deploy(script, new Auditing())))
-        .hasMessageContaining("with all()");
-    Depot.endLongRun(script);
-    script.await(deploy(script, new Auditing()));
     assertThat(script.readAll(Done.class)).hasSize(9);
   }
 

@@ -2,11 +2,11 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.client.Match;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
@@ -31,15 +31,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LevelsTest {
   record Box(long id) {}
 
-  @Since(5)
+  @Since(7)
   record Novelty(int count) {}
-
-  @Since(6)
-  record Latest(int count) {}
 
   enum Mood {
     OLD,
-    @Since(5)
+    @Since(7)
     NEW
   }
 
@@ -51,45 +48,45 @@ class LevelsTest {
     Script script = new Script(3, 1, STORE);
     script.await(script.space.write(new Box(1)));
 
-    assertThat(script.clients.operator().level()).isEqualTo(FormatLevel.V6);
-    assertThat(checkpointFormat(script)).isEqualTo(6);
+    assertThat(script.clients.operator().level()).isEqualTo(FormatLevel.NEWEST);
+    assertThat(checkpointFormat(script)).isEqualTo(7);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void theLevelRisesOnceAndOutlastsRestarts(int first) {
-    Script script = new Script(3, 1, STORE, new FormatLevel(first));
+  @Test
+  void theLevelRisesOnceAndOutlastsRestarts() {
+    Script script = new Script(3, 1, STORE, FormatLevel.FLOOR);
     script.await(script.space.write(new Box(1)));
-    assertThat(script.clients.operator().level().number()).isEqualTo(first);
-    assertThat(checkpointFormat(script)).isEqualTo(first);
+    assertThat(script.clients.operator().level().number()).isEqualTo(6);
+    assertThat(checkpointFormat(script)).isEqualTo(6);
 
     script.finalizeUpgrade();
     script.await(script.space.write(new Box(2)));
     script.cluster.nodes().forEach(SimNode::kill);
     script.cluster.nodes().forEach(SimNode::start);
     script.rest();
-    script.await(script.clients.change(raise(FormatLevel.V4, script.cluster.map().orElseThrow())));
+    script.await(
+        script.clients.change(raise(FormatLevel.FLOOR, script.cluster.map().orElseThrow())));
 
     assertThat(script.await(script.clients.operator().currentMap()).level())
-        .isEqualTo(FormatLevel.V6);
-    assertThat(checkpointFormat(script)).isEqualTo(6);
+        .isEqualTo(FormatLevel.NEWEST);
+    assertThat(checkpointFormat(script)).isEqualTo(7);
     assertThat(script.await(script.space.readAll(Match.of(Box.class)))).hasSize(2);
   }
 
   @Test
   void itDoesNotRisePastANodeThatWasNotCheckedNorPastWhatTheNodesRead() {
-    Script script = new Script(3, 1, STORE, FormatLevel.V4);
+    Script script = new Script(3, 1, STORE, FormatLevel.FLOOR);
     ClusterMap checked = script.cluster.map().orElseThrow();
     script.cluster.add();
     script.rest();
     ClusterMap now = script.cluster.map().orElseThrow();
 
-    assertThatThrownBy(
-            () -> script.await(script.clients.operator().control(raise(FormatLevel.V5, checked))))
+    assertThatThrownBy(() ->
+            script.await(script.clients.operator().control(raise(FormatLevel.NEWEST, checked))))
         .hasStackTraceContaining("a node has joined meanwhile");
     assertThatThrownBy(
-            () -> script.await(script.clients.operator().control(raise(new FormatLevel(7), now))))
-        .hasStackTraceContaining("cannot read level 7");
+            () -> script.await(script.clients.operator().control(raise(new FormatLevel(8), now))))
+        .hasStackTraceContaining("cannot read level 8");
   }
 
   @Test
@@ -111,20 +108,8 @@ class LevelsTest {
           default -> it -> it.propose(entry(99, Codec.of(Mood.class).encode(Mood.OLD)));
         };
 
-    assertThatThrownBy(() -> new Script(STORE, FormatLevel.V4, (_, it) -> planted(it, bug)))
+    assertThatThrownBy(() -> new Script(STORE, FormatLevel.FLOOR, (_, it) -> planted(it, bug)))
         .hasMessageContainingAll(what, "was written before the upgrade was finalized");
-  }
-
-  @Test
-  void level5AllowsItsOwnFormsButNoLaterOnes() {
-    assertThatCode(() -> writeAtLevel5(() -> Codec.of(Novelty.class).encode(new Novelty(1))))
-        .doesNotThrowAnyException();
-    assertThatThrownBy(() -> writeAtLevel5(() -> Codec.of(Latest.class).encode(new Latest(1))))
-        .hasMessageContainingAll("Latest", "was written before the upgrade was finalized");
-  }
-
-  private static void writeAtLevel5(Runnable write) {
-    var _ = new Script(STORE, FormatLevel.V5, (_, it) -> planted(it, _ -> write.run()));
   }
 
   private static Machine planted(Machine machine, Consumer<Leadership> bug) {
@@ -140,7 +125,9 @@ class LevelsTest {
 
   private static byte[] entry(long kindOfRow, byte[] value) {
     var out = new Output();
-    new EntryHeader(0, 0).write(new Store(), out);
+    var state = new Store();
+    state.put(Trees.META, Trees.META_LEVEL, 0, 0, new byte[] {6});
+    new EntryHeader(0, 0).write(state, out);
     new Delta(out).add(0, new Row(kindOfRow, 0, 9, value));
     return out.toArray();
   }

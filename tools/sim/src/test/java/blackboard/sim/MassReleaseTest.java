@@ -101,7 +101,7 @@ class MassReleaseTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theNextRunSeesEveryLeaseThatWasReleased(boolean isFinalized) {
-    var script = new Script(1, 1, new Jobs(), isFinalized ? FormatLevel.NEWEST : FormatLevel.V5);
+    var script = new Script(1, 1, new Jobs(), isFinalized ? FormatLevel.NEWEST : FormatLevel.FLOOR);
     List<String> leases = leaseAll(script, JOBS);
     script.await(script.space.write(new Go(0)));
     script.finish();

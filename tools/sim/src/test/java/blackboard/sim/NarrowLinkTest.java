@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
-import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -88,11 +87,9 @@ class NarrowLinkTest {
     assertThat(timeOfARun()).isLessThan(3 * SECONDS);
   }
 
-  /** Expected to fail: at level 4 a beat has no room to say what has arrived. */
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void knownIssueAtLevel4SuchALinkGoesUnnoticed(int level) {
-    var old = new Script(3, 6, new TreeSum(false), new FormatLevel(level));
+  @Test
+  void suchALinkIsNoticed() {
+    var old = new Script(3, 6, new TreeSum(false));
     SimNode leader = old.leader(old.partition(0));
     var _ =
         old.world
@@ -102,14 +99,12 @@ class NarrowLinkTest {
     var _ = old.space.write(new TreeSum.Note(key, old.world.dice().longs(1000).toArray()));
     old.runFor(5 * SECONDS);
 
-    assertThat(leader.diagnosis().orElseThrow().symptoms().links()).hasSize(level == 4 ? 0 : 1);
+    assertThat(leader.diagnosis().orElseThrow().symptoms().links()).hasSize(1);
   }
 
-  /** Expected to fail at level 4: the run's small frames wait behind a large one of a move. */
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void knownIssueAtLevel4AMoveOverSuchALinkStallsAnotherSpacesRuns(int level) {
-    var old = new Script(4, 8, new TreeSum(false), new FormatLevel(level));
+  @Test
+  void aMoveOverSuchALinkStallsNoOtherSpacesRuns() {
+    var old = new Script(4, 8, new TreeSum(false));
     for (TreeSum.Note note : old.onePerPartition()) {
       old.await(
           old.space.write(new TreeSum.Note(note.key(), old.world.dice().longs(1000).toArray())));
@@ -139,7 +134,7 @@ class NarrowLinkTest {
     old.operator.drain(old.cluster.node(leaving));
     old.runFor(SECONDS);
 
-    assertThat(finishesARun.getAsBoolean()).as("during the move").isEqualTo(level > 4);
+    assertThat(finishesARun.getAsBoolean()).as("during the move").isTrue();
   }
 
   private Runnable narrow(String from, String to) {

@@ -25,7 +25,7 @@ class NoDiskRestoredTest {
   private static final List<Integer> GONE = List.of(3);
 
   @ParameterizedTest
-  @CsvSource({"4,1", "5,1", "5,3"})
+  @CsvSource({"6,1", "7,1", "7,3"})
   void theSurvivorsGoOnWithEveryWriteThoughOnlyOneHadIt(int level, int powerCuts) {
     Script script = writeWithoutFirst(new FormatLevel(level));
     for (int i = 0; i < powerCuts; i++) {
@@ -42,7 +42,7 @@ class NoDiskRestoredTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theWordDoesNotCoverADiskThatHasLostSomething(boolean isEmptied) {
-    Script script = writeWithoutFirst(FormatLevel.V5);
+    Script script = writeWithoutFirst(FormatLevel.NEWEST);
     SimNode second = script.cluster.node(2);
     second.kill();
     Map<String, byte[]> files = second.disk.copy();
@@ -80,7 +80,7 @@ class NoDiskRestoredTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 30, 1000})
   void theWordCoversASurvivorWhoseFirstStartWasCutShort(int millis) {
-    Script script = writeWithoutFirst(FormatLevel.V5);
+    Script script = writeWithoutFirst(FormatLevel.NEWEST);
     script.cluster.node(2).cutPower();
     script.cluster.node(1).start();
     script.runFor(millis * MILLIS);

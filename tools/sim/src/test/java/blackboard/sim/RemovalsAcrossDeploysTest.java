@@ -58,7 +58,7 @@ class RemovalsAcrossDeploysTest {
   private int heldBack;
 
   static List<FormatLevel> levels() {
-    return List.of(FormatLevel.V4, FormatLevel.V5);
+    return List.of(FormatLevel.FLOOR, FormatLevel.NEWEST);
   }
 
   private void start(FormatLevel level) {
@@ -171,7 +171,7 @@ class RemovalsAcrossDeploysTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aKeyedTakeOrItsRepeatGetsItsOwnRow(boolean isRepeat) {
-    start(FormatLevel.V4);
+    start(FormatLevel.FLOOR);
     holdsBack = true;
     var take = behind.within(Duration.ofSeconds(isRepeat ? 2 : 50)).once("k").take(named("Ann"));
     if (isRepeat) Depot.failureOf(script, take);

@@ -288,7 +288,7 @@ class RepeatsAfterRestoreTest {
   void aClusterThatMayGoBackRefusesTheBackup() {
     var backup = backUp(start(false));
     script.await(backup);
-    script = new Script(3, PARTITIONS, new Book(false), FormatLevel.V5);
+    script = new Script(3, PARTITIONS, new Book(false), FormatLevel.FLOOR);
     assertThatThrownBy(() -> restore(backup, PARTITIONS)).hasMessageContaining("cluster finalize");
   }
 }

@@ -55,12 +55,12 @@ class UnparkingAcrossDeploysTest {
 
   @ParameterizedTest
   @CsvSource({
-    "5, NONE, LOOSE, false",
-    "6, NONE, GUARDED, false",
-    "5, NONE, LOOSE, true",
-    "6, NONE, GUARDED, true",
-    "5, LOOSE, GUARDED, true",
-    "6, GUARDED, LOOSE, true"
+    "6,  NONE, LOOSE, false",
+    "7,  NONE, GUARDED, false",
+    "6,  NONE, LOOSE, true",
+    "7,  NONE, GUARDED, true",
+    "6,  LOOSE, GUARDED, true",
+    "7,  GUARDED, LOOSE, true"
   })
   void allMeansAllOrNone(int level, Payments before, Payments after, boolean discards) {
     var script = new Script(3, 3, new Office(before), new FormatLevel(level));
@@ -96,7 +96,7 @@ class UnparkingAcrossDeploysTest {
   @ParameterizedTest
   @CsvSource({"LOOSE", "GUARDED"})
   void aLeaderJudgesALeftOutBagForAClientThatDoesNot(Payments payments) {
-    Script script = leaveOut(payments, FormatLevel.V5);
+    Script script = leaveOut(payments, FormatLevel.FLOOR);
     var open = script.space.open;
     var call =
         open.client.onLoop(() ->
@@ -112,7 +112,7 @@ class UnparkingAcrossDeploysTest {
   @ParameterizedTest
   @CsvSource({"LOOSE", "GUARDED"})
   void theCopyOfACopyKnowsWhetherALeftOutBagMayGo(Payments payments) {
-    Script script = leaveOut(payments, FormatLevel.V6);
+    Script script = leaveOut(payments, FormatLevel.NEWEST);
     var client = script.clients.operator();
     String name = "test";
     for (int partitions = 1; partitions <= 2; partitions++) {

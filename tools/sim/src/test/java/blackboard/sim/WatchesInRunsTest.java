@@ -7,7 +7,6 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Events;
 import blackboard.client.Match;
-import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,13 +111,13 @@ class WatchesInRunsTest {
   /** Expected to fail: only partition 0 can say that the run has not ended. */
   @Test
   void knownIssueAnEmptyPollDuringARunNeedsPartitionZero() {
-    assertThat(pollsWithoutPartitionZero(FormatLevel.V5)).isTrue();
-    assertThat(pollsWithoutPartitionZero(FormatLevel.V6)).isFalse();
+
+    assertThat(pollsWithoutPartitionZero()).isFalse();
   }
 
   /** Whether a watch of partition 1 alone, which keeps its majority, can be read to its end. */
-  private static boolean pollsWithoutPartitionZero(FormatLevel level) {
-    Script script = new Script(6, 2, new Hops(), level);
+  private static boolean pollsWithoutPartitionZero() {
+    Script script = new Script(6, 2, new Hops());
     var follower = new Follower(script, Match.of(Gauge.class).at(1L));
     script.await(script.space.write(new Hop(1, 2000, 0)));
     script.runFor(100 * MILLIS);
@@ -135,20 +134,5 @@ class WatchesInRunsTest {
       assertThat(e).hasMessageContaining("has not heard whether its run has ended");
       return false;
     }
-  }
-
-  /** Expected to fail: 0.5.0 has no way to store which events belong to the open run. */
-  @Test
-  void knownIssueUntilTheUpgradeIsFinalizedAWatchGetsHalfDoneRows() {
-    Script script = new Script(3, 2, new Hops(), FormatLevel.V5);
-    var follower = new Follower(script, Match.of(Gauge.class));
-    script.await(script.space.write(new Hop(1, 4, 0)));
-    script.finish();
-    assertThat(follower.news()).anyMatch(it -> it.left == 4);
-
-    script.finalizeUpgrade();
-    script.await(script.space.write(new Hop(1, 14, 10)));
-    script.finish();
-    assertThat(follower.news()).containsExactlyInAnyOrderElementsOf(script.readAll(Gauge.class));
   }
 }

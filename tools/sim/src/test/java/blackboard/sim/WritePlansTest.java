@@ -145,7 +145,7 @@ class WritePlansTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void withoutAPlanALaterPartIsKnownByTheProgramThatReadIt(boolean isRefused) {
-    script = new Script(3, PARTITIONS, new Bank(0), FormatLevel.V4);
+    script = new Script(3, PARTITIONS, new Bank(0), FormatLevel.FLOOR);
     var text = new Text(isRefused, true);
     AsyncSpace space = script.deploy(new Bank(1));
     Saved first = script.await(space.once("k").writeMoreFrom(payments(50, RARE), text));

@@ -57,7 +57,7 @@ class ZeroRowsTest {
 
   @Test
   void aRepeatKeepsTheCutOfAFirstAttemptFromBeforeTheUpgradeWasFinalized() {
-    var upgraded = new Script(1, 1, new Histograms(), FormatLevel.V4);
+    var upgraded = new Script(1, 1, new Histograms(), FormatLevel.FLOOR);
     upgraded.await(upgraded.space.once("k").write(EMPTY));
     upgraded.finalizeUpgrade();
     upgraded.await(upgraded.space.once("k").write(EMPTY));

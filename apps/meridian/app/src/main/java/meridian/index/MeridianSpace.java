@@ -10,7 +10,7 @@ import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.program.Schema;
 import blackboard.wire.Digests;
-import blackboard.wire.FormatLevel;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
 import java.util.function.Consumer;
@@ -20,18 +20,17 @@ import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
-import meridian.rules.Gates;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianInPlaceWithDoors;
 import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
 import meridian.rules.ProgramWithDoors;
-import meridian.rules.Releasing;
 import meridian.rules.Shape;
 import meridian.rules.TallMeridian;
 import meridian.rules.TallMeridianWithDoors;
 import meridian.rules.TieredMeridian;
+import meridian.rules.Unloading;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {
@@ -41,16 +40,13 @@ public final class MeridianSpace {
   /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
   private static final int MOST_PARTITIONS_FOR_DOORS = 384;
 
-  /** This release's rules are deployed only at this level. */
-  public static final FormatLevel LEVEL_OF_RULES = FormatLevel.V6;
-
   private static final int MOST_DEPLOYS = 5;
 
   private MeridianSpace() {}
 
   /**
-   * First upgrades the rules if they are from 0.3.0 or before, whose records lack some fields. The
-   * rules of 0.4.0 lack only whole types, so this release can work on them.
+   * First upgrades the rules if they are older than the last release's. Those lack only whole
+   * types, so this release can work on them.
    *
    * @throws BadInputException if the space runs another program
    */
@@ -67,10 +63,10 @@ public final class MeridianSpace {
     return cluster.space(spec.name(), rules(spec));
   }
 
-  /** Whether a space has Meridian's rules of 0.4.0 or later. */
+  /** Whether a space has Meridian's rules of the last release or later. */
   public static boolean hasRecentRules(SpaceInfo spec) {
     Layout layout = Layout.decode(spec.layout());
-    return Stream.of(Catalog.class, Shape.class, Change.class, Releasing.Clearing.class)
+    return Stream.of(Catalog.class, Shape.class, Change.class, Unloading.class)
         .allMatch(type -> layout.type(type.getSimpleName()).isPresent());
   }
 
@@ -96,7 +92,7 @@ public final class MeridianSpace {
     if (!has(space, type)) {
       throw new BadInputException(
           feature
-              + " needs this release's rules, and the space still runs those of 0.4.0; they are replaced soon after 'blackboard cluster finalize'");
+              + " needs this release's rules, and the space still runs those of the last; they are replaced soon after 'blackboard cluster finalize'");
     }
   }
 
@@ -104,7 +100,7 @@ public final class MeridianSpace {
    * Until then the cluster may go back to an earlier release, so it gets none of this one's rules.
    */
   public static boolean isFinalized(Blackboard cluster) {
-    return cluster.client().currentMap().join().level().isAtLeast(LEVEL_OF_RULES);
+    return cluster.client().currentMap().join().level().has(FormatChange.BUNDLED_RULES);
   }
 
   /** Refuses what needs this release's rules, which is given as the subject of a sentence. */
@@ -114,11 +110,6 @@ public final class MeridianSpace {
           action
               + " needs this release's rules, and the cluster can still go back to an earlier release; run 'blackboard cluster finalize' first");
     }
-  }
-
-  /** Whether a space has the rules of 0.5.0 or later, on which this loader can release a map. */
-  public static boolean hasGates(SpaceInfo spec) {
-    return Layout.decode(spec.layout()).type(Gates.Gate.class.getSimpleName()).isPresent();
   }
 
   /**

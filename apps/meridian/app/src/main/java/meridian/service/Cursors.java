@@ -5,11 +5,8 @@ import blackboard.client.MirrorView;
 import blackboard.client.SpaceInfo;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
-import blackboard.wire.FormatLevel;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import meridian.index.RoadIndex;
 import meridian.rules.Releases;
 
@@ -29,29 +26,28 @@ final class Cursors {
 
   private final long cluster;
   private final SpaceInfo space;
-  private final Supplier<FormatLevel> level;
+
   private final AtomicReference<Sighting> earliest;
 
-  private Cursors(long cluster, SpaceInfo space, Supplier<FormatLevel> level) {
+  private Cursors(long cluster, SpaceInfo space) {
     this.cluster = cluster;
     this.space = space;
-    this.level = level;
+
     earliest = new AtomicReference<>(new Sighting(0, space.firstVersion()));
   }
 
   static Cursors of(Client client, SpaceInfo space) {
-    return new Cursors(client.map().join().cluster(), space, client::level);
+    return new Cursors(client.map().join().cluster(), space);
   }
 
-  /** What a cursor says of this view's map. A service of 0.4.0 would refuse the parameter. */
-  Optional<String> mapOf(MirrorView view) {
-    long map = note(view);
-    return level.get().isAtLeast(FormatLevel.V5) ? Optional.of(identity(map)) : Optional.empty();
+  /** What a cursor says of this view's map. */
+  String mapOf(MirrorView view) {
+    return identity(note(view));
   }
 
   /** The end of a next page's URL. */
-  static String parameter(Optional<String> map) {
-    return map.map(identity -> "&" + MAP + "=" + identity).orElse("");
+  static String parameter(String map) {
+    return "&" + MAP + "=" + map;
   }
 
   /**

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import meridian.index.MeridianSpace;
 import meridian.rules.Catalog;
 import meridian.rules.FeedTime;
 
@@ -51,14 +50,14 @@ final class FeedAge {
    * Takes up the space's times, or gives it newer ones. One thread calls it, and it never waits.
    */
   void share(Space space, MirrorView latest) {
-    if (exchange.isDone() && MeridianSpace.has(space, FeedTime.class)) {
+    if (exchange.isDone()) {
       exchange = exchangeTimes(space, latest);
     }
   }
 
   /** Waits a while for the space to have the times noted here. Their speeds are saved anyway. */
   void flush(Space space, MirrorView latest) {
-    if (hasNoted && MeridianSpace.has(space, FeedTime.class)) {
+    if (hasNoted) {
       var _ =
           exchangeTimes(space, latest)
               .exceptionally(_ -> false)

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import meridian.index.MeridianSpace;
 import meridian.rules.FeedEnd;
 import meridian.rules.Steer;
 
@@ -69,9 +68,6 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
       Space space,
       Writer.Saver saver,
       Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer) {
-    if (!MeridianSpace.has(space, FeedEnd.class)) {
-      return writer.apply(saver);
-    }
     return wasReached(space)
         .thenCompose(reached ->
             reached

@@ -72,8 +72,7 @@ final class Incidents {
   }
 
   private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
-    Writer.Saver saver =
-        (space, tuples) -> link.timedWrites.save(call, "an incident", space, tuples);
+    Writer.Saver saver = (space, tuples) -> link.timedWrites.save(call, space, tuples);
     return link.admit(
         call,
         () ->

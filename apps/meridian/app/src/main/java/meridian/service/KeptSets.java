@@ -31,7 +31,7 @@ final class KeptSets implements AutoCloseable {
   private static final int SET_BYTES = 1024;
   private static final int VERTICES_PER_WRITE = 4096;
 
-  record Name(int space, Optional<String> map, String origin, long run) {}
+  record Name(int space, String map, String origin, long run) {}
 
   private sealed interface Rows {
     /** The numbers in a range of the vertices followed by their times. */

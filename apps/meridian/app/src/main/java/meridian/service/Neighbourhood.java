@@ -5,7 +5,6 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.web.HttpError;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Network;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -87,7 +86,7 @@ final class Neighbourhood implements Territory.Neighbours {
    * @param url where this service listens, or will
    * @param isReady whether it takes the others' questions yet
    */
-  void keepList(MirrorView view, String url, boolean isReady, String address, FormatLevel level) {
+  void keepList(MirrorView view, String url, boolean isReady, String address) {
     List<Outpost> all = new ArrayList<>();
     view.at(Outpost.class, Outpost.KEY).forEach(all::add);
     List<Outpost> own = all.stream().filter(each -> each.token() == token).toList();
@@ -95,10 +94,8 @@ final class Neighbourhood implements Territory.Neighbours {
     all.removeIf(each -> each.regions() != region.count() || each.token() == token);
     all.removeIf(each -> each.region() < 0 || each.region() >= region.count());
     network.execute(() -> meet(all));
-    if (isReady || level.isAtLeast(FormatLevel.V5)) {
-      long id = ((long) url.hashCode() << Integer.SIZE) | region.index() | (isReady ? 0 : STARTING);
-      list(new Outpost(id, region.index(), region.count(), url, address, token), own);
-    }
+    long id = ((long) url.hashCode() << Integer.SIZE) | region.index() | (isReady ? 0 : STARTING);
+    list(new Outpost(id, region.index(), region.count(), url, address, token), own);
     for (Peer peer : peers) {
       if (peer.downForNanos() > FORGET_NANOS) {
         strikeOff(peer.outpost);

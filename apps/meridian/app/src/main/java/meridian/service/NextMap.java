@@ -1,13 +1,10 @@
 package meridian.service;
 
-import blackboard.client.Client;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
-import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.rules.Catalog;
 import meridian.rules.FeedTime;
@@ -22,7 +19,6 @@ import meridian.rules.Weights;
 final class NextMap {
   private static final long NOTE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Client client;
   private final Space space;
   private final Mirror mirror;
   private final long cacheBytes;
@@ -34,8 +30,8 @@ final class NextMap {
   private volatile long cachedMap;
   private volatile boolean isFetching;
 
-  NextMap(Client client, Space space, Mirror mirror, long cacheBytes, Runnable onCached) {
-    this.client = client;
+  NextMap(Space space, Mirror mirror, long cacheBytes, Runnable onCached) {
+
     this.space = space;
     this.mirror = mirror;
     this.cacheBytes = cacheBytes;
@@ -54,11 +50,7 @@ final class NextMap {
     if (looking.isDone()) {
       looking = latest.compute(this::expectRetirement);
     }
-    if (isFetching
-        && noting.isDone()
-        && System.nanoTime() - notedNanos >= NOTE_NANOS
-        && client.level().isAtLeast(FormatLevel.V5)
-        && MeridianSpace.has(space, FeedTime.class)) {
+    if (isFetching && noting.isDone() && System.nanoTime() - notedNanos >= NOTE_NANOS) {
       notedNanos = System.nanoTime();
       noting = space.async().write(new FeedTime(FeedTime.FETCHING, System.currentTimeMillis()));
     }

@@ -147,7 +147,8 @@ final class Origins implements AutoCloseable {
     OptionalLong run = call.number("run", 0, Long.MAX_VALUE);
     int place = (int) call.number("place", 0, SLAB_VERTICES).orElse(0);
     int space = link.space().spec().id();
-    var asked = new KeptSets.Name(space, call.query(Cursors.MAP), origin, run.orElse(-1));
+    var asked =
+        new KeptSets.Name(space, call.query(Cursors.MAP).orElse(""), origin, run.orElse(-1));
     Optional<ReachPage> later = kept.page(asked, place, start.orElse(-1), size);
     if (later.isPresent()) {
       return reply(asked, later.get(), place, size).now();

@@ -158,8 +158,7 @@ final class Regions implements AutoCloseable {
                 now.mirror.latest(),
                 listening.orElse(intendedAddress),
                 listening.isPresent() && isWarm.getAsBoolean(),
-                address,
-                now.client.level());
+                address);
           }
         } catch (BlackboardException _) {
           // The services that know each other go on, and the next round tries again.

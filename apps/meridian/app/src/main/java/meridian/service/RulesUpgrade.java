@@ -3,6 +3,7 @@ package meridian.service;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
+import blackboard.wire.FormatChange;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ final class RulesUpgrade {
   /** One thread calls this again and again. It never waits. */
   void consider(SpaceInfo spec) {
     if (!attempt.isDone()
-        || !cluster.client().level().isAtLeast(MeridianSpace.LEVEL_OF_RULES)
+        || !cluster.client().level().has(FormatChange.BUNDLED_RULES)
         || Arrays.equals(complete, spec.layout())) {
       return;
     }

@@ -34,13 +34,11 @@ import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import meridian.graph.BadInputException;
 import meridian.index.DataLoss;
-import meridian.index.MeridianSpace;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
 import meridian.index.OldMapException;
 import meridian.index.RoadIndex;
 import meridian.index.position.Box;
-import meridian.rules.FeedEnd;
 import org.jspecify.annotations.Nullable;
 
 /** Meridian over HTTP. It holds only a cache, so any number may run, and any may be killed. */
@@ -303,7 +301,7 @@ public final class Service implements AutoCloseable {
     status.put("space_id", view.space().id());
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
     status.put("clock_ms", System.currentTimeMillis());
-    status.put(FeedPlace.IS_TAKEN, MeridianSpace.has(link.space(), FeedEnd.class));
+    status.put(FeedPlace.IS_TAKEN, true);
     status.put("cluster", link.clusterId());
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());

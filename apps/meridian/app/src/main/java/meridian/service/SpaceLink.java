@@ -35,7 +35,6 @@ import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
-import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import org.jspecify.annotations.Nullable;
 
@@ -193,8 +192,7 @@ final class SpaceLink implements AutoCloseable {
                 MeridianSpace.hasDoors(space.spec()),
                 cursors,
                 Currency.of(space, mirror));
-        nextMap =
-            new NextMap(cluster.client(), space, mirror, options.cacheBytes(), this::cachedNewMap);
+        nextMap = new NextMap(space, mirror, options.cacheBytes(), this::cachedNewMap);
       }
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));
@@ -343,7 +341,7 @@ final class SpaceLink implements AutoCloseable {
 
   /** This also keeps the rows cached that each run's first lookup needs for its own check. */
   private CompletableFuture<?> checkForLoss(Open now) {
-    boolean mayNote = MeridianSpace.has(now.space(), BuildStart.class);
+
     return now.mirror()
         .latest()
         .compute(view -> {
@@ -351,7 +349,7 @@ final class SpaceLink implements AutoCloseable {
           return DataLoss.missingStart(view);
         })
         .thenCompose(rows ->
-            mayNote && !rows.isEmpty()
+            !rows.isEmpty()
                 ? now.space().async().write(rows).thenApply(_ -> true)
                 : CompletableFuture.completedFuture(true));
   }

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.RoadIndex;
 import meridian.rules.Annotations;
@@ -28,7 +27,7 @@ import meridian.rules.FeedTime;
 import meridian.rules.IncidentReport;
 import org.jspecify.annotations.Nullable;
 
-/** Saves the requests that 0.4.0's rules would misread: those with stamps or incidents. */
+/** Saves the requests that have stamps or incidents. */
 final class TimedWrites {
   /** Ten years. */
   static final long LONGEST_TTL_SECONDS = Duration.ofDays(3650).toSeconds();
@@ -42,12 +41,8 @@ final class TimedWrites {
     this.link = link;
   }
 
-  /**
-   * @param feature what the request asks for, as the subject of a refusal
-   */
-  CompletableFuture<Saved> save(
-      HttpCall call, String feature, AsyncSpace space, List<Record> tuples) {
-    MeridianSpace.require(link.space(), IncidentReport.class, feature);
+  CompletableFuture<Saved> save(HttpCall call, AsyncSpace space, List<Record> tuples) {
+
     return rulesRun()
         .thenCompose(_ ->
             call.idempotencyKey().isEmpty()
@@ -59,14 +54,13 @@ final class TimedWrites {
    * The same for speeds. A space takes its first only if it has room to keep every edge's times.
    */
   CompletableFuture<Saved> saveSpeeds(HttpCall call, AsyncSpace space, List<Record> tuples) {
-    String feature = "a speed with ttl or observed_at";
-    MeridianSpace.require(link.space(), FeedTime.class, feature);
+
     return link.mirror()
         .latest()
         .compute(TimedWrites::bytesToCome)
         .thenCompose(
             bytes -> bytes == 0 ? CompletableFuture.completedFuture(true) : claimRoom(bytes))
-        .thenCompose(_ -> save(call, feature, space, tuples));
+        .thenCompose(_ -> save(call, space, tuples));
   }
 
   private static long bytesToCome(MirrorView view) {

@@ -2,7 +2,6 @@ package meridian.service;
 
 import blackboard.client.Client;
 import blackboard.web.Keyring;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grants;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply;
@@ -63,12 +62,10 @@ final class TokenFeed implements AutoCloseable {
                   .thenAcceptAsync(
                       reply -> reply.advance(Optional.of(map)).ifPresent(this::learn),
                       client.network);
-          if (map.level().isAtLeast(FormatLevel.V6)) {
-            var _ =
-                client
-                    .node(member.address(), new NodeRequest.ServiceBeat(id, map.version()))
-                    .thenAcceptAsync(this::learnOwner, client.network);
-          }
+          var _ =
+              client
+                  .node(member.address(), new NodeRequest.ServiceBeat(id, map.version()))
+                  .thenAcceptAsync(this::learnOwner, client.network);
         });
   }
 

@@ -24,7 +24,6 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
 import meridian.index.DataLoss;
-import meridian.index.MeridianSpace;
 import meridian.index.MissingRowException;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
@@ -32,7 +31,6 @@ import meridian.index.RoadIndex;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
-import meridian.rules.GrowthClaim;
 import meridian.rules.Releases;
 import meridian.rules.Steer;
 import org.jspecify.annotations.Nullable;
@@ -286,11 +284,8 @@ final class Writer {
           : writeAfter(attempt.map());
     }
     weigh.accept(batch.heapBytes());
-    // The rules of 0.4.0 have no table in which to take turns.
-    boolean mayUseAll =
-        attempt.growth().isNone()
-            || turn != null
-            || !MeridianSpace.has(open.space(), GrowthClaim.class);
+
+    boolean mayUseAll = attempt.growth().isNone() || turn != null;
     return open.budget()
         .take(attempt.growth(), attempt.run(), mayUseAll)
         .thenCompose(verdict -> {

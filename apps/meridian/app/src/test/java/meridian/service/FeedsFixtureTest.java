@@ -1,23 +1,24 @@
 package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.node.Embedded;
+import blackboard.program.ProgramJar;
+import blackboard.wire.Digests;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,19 +72,15 @@ class FeedsFixtureTest {
 
   @Test
   void untilTheUpgradeIsFinalizedMapsAreReleasedOnItsRules() throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    Path zip = Path.of(getClass().getResource("/" + NEWEST_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 5))) {
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 6))) {
       Restore.from(
           fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
       String rules = rig.space().spec().program();
-      var upgraded = new CompletableFuture<String>();
-      rig.serve(line ->
-          Optional.of(line).filter(it -> it.contains("now runs")).ifPresent(upgraded::complete));
+      rig.serve(_ -> {});
       passAllDeadlines(rig);
 
-      assertThatThrownBy(() -> rig.loader(12, _ -> {}).load(oneWay(3), List.of(), true))
-          .hasMessageContainingAll("lengths", "cluster finalize");
       rig.loader(12, _ -> {}).load(oneWay(2), List.of(), true);
       assertThat(rig.changes()).containsExactly(LASTING_SPEED);
       rig.loader(12, _ -> {}).load(town(), List.of(), true);
@@ -91,16 +88,18 @@ class FeedsFixtureTest {
       assertThat(rig.space().spec().program()).isEqualTo(rules);
 
       rig.node.finalizeUpgrade();
-      upgraded.join();
-      assertThat(rig.space().spec().program()).isNotEqualTo(rules);
+      rig.loader(12, _ -> {}).load(town(), List.of(), true);
+      byte[] jar = ProgramJar.of(MeridianSpace.rules(rig.space().spec()).getClass());
+      assertThat(rig.space().spec().program())
+          .isEqualTo(HexFormat.of().formatHex(Digests.sha256().digest(jar)));
     }
   }
 
   @Test
   void untilThenLookupsGoOnThroughAReleaseThatDropsAClosedRoad() throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    Path zip = Path.of(getClass().getResource("/" + NEWEST_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 5))) {
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 6))) {
       Restore.from(
           fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
       rig.serve(_ -> {});
@@ -144,9 +143,10 @@ class FeedsFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {6, 7})
   void anIncidentDoesNotFollowItsIdsToAnotherRoad(int level) throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    Path zip =
+        Path.of(getClass().getResource("/" + (level == 6 ? NEWEST_FIXTURE : FIXTURE)).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var rig = new FeedRig(Embedded.start(folder.resolve("node"), level))) {
       Restore.from(
@@ -158,9 +158,8 @@ class FeedsFixtureTest {
       rig.loader(12, _ -> {}).load(elsewhere, List.of(), true);
       assertThat(rig.changes()).isEmpty();
 
-      // At level 5 this asserts an open bug: the rules of 0.5.0 cannot take an edge off the list.
       rig.loader(12, _ -> {}).load(elsewhere, List.of(), true);
-      assertThat(rig.changes()).isEqualTo(level == 5 ? List.of(ROAD_WORKS) : List.of());
+      assertThat(rig.changes()).isEmpty();
     }
   }
 

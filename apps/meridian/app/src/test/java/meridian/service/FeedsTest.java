@@ -11,15 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import meridian.command.TrafficCommand;
 import meridian.graph.Graph;
 import meridian.index.Graphs;
-import meridian.index.MeridianSpace;
 import meridian.osm.MapText;
 import meridian.rules.Catalog;
 import meridian.rules.FeedTime;
@@ -254,22 +251,12 @@ class FeedsTest {
   }
 
   @Test
-  void aServiceRefusesWhatTheRulesOf040LackUntilItHasReplacedThem() throws Exception {
-    try (var rig = new FeedRig(Embedded.start(folder, 4))) {
+  void aServiceReplacesTheRulesOf040() throws Exception {
+    try (var rig = new FeedRig(Embedded.start())) {
       ReleasedSpaceTest.restoreLevel4(rig.node, FeedRig.SPACE);
-      var upgraded = new CompletableFuture<String>();
-      rig.serve(line ->
-          Optional.of(line).filter(it -> it.contains("now runs")).ifPresent(upgraded::complete));
+      rig.serve(_ -> {});
       String incident = "{\"edges\":[[2,3]]}";
       List<String> before = rig.changes();
-      assertThat(rig.send("POST /v1/speeds?ttl=5000", "3,4,9").body()).contains("cluster finalize");
-      assertThat(rig.send("PUT /v1/incidents/a", incident).body()).contains("cluster finalize");
-      assertThat(rig.incidents()).isEmpty();
-      assertThat(rig.changes()).isEqualTo(before);
-      assertThat(MeridianSpace.lacksTypes(rig.space().spec())).isTrue();
-
-      rig.node.finalizeUpgrade();
-      upgraded.join();
 
       rig.ok("POST /v1/speeds?ttl=5000", "3,4,0");
       rig.ok("PUT /v1/incidents/a", incident);

@@ -7,7 +7,6 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import meridian.index.ReachPage;
@@ -23,7 +22,7 @@ class KeptSetsTest {
   @TempDir private Path folder;
 
   private static KeptSets.Name name(long run) {
-    return new KeptSets.Name(1, Optional.empty(), "depots", run);
+    return new KeptSets.Name(1, "1-1-1", "depots", run);
   }
 
   private static ReachPage part(long run, long from, long to, OptionalLong next) {

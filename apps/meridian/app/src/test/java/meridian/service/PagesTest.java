@@ -7,7 +7,6 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,23 +120,6 @@ class PagesTest {
           .hasSize(LENGTH)
           .doesNotHaveDuplicates();
     }
-  }
-
-  @Test
-  void aCursorNamesItsMapOnlyOnceNoServiceOf040CanMeetIt(@TempDir Path folder) throws Exception {
-    node.close();
-    node = Embedded.start(folder, 4);
-    ReleasedSpaceTest.restoreLevel4(node, SPACE);
-    String reach = "/v1/reach?origin=free&page_size=100";
-    JsonNode first = serve().get(reach);
-    assertThat(first.path("next").asString()).doesNotContain("&map=");
-    node.finalizeUpgrade();
-    ServiceClient later = serve();
-    assertThat(later.get(reach).path("next").asString()).contains("&map=");
-    assertThat(all(first, later, "vertices"))
-        .hasSizeGreaterThan(2000)
-        .doesNotHaveDuplicates()
-        .isEqualTo(all(later.get(reach), later, "vertices"));
   }
 
   @Test

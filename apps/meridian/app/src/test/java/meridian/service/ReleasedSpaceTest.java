@@ -85,11 +85,11 @@ class ReleasedSpaceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE})
-  void aSpaceFromBeforeLevel4NeedsOnlyTheUpgradeToBeFinalized(String name) throws Exception {
+  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, LEVEL_5_FIXTURE})
+  void aSpaceWithOlderRulesNeedsOnlyTheUpgradeToBeFinalized(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+        Embedded node = Embedded.start(folder.resolve("node"), 6)) {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
       try (Service service = serve(node)) {
         String route = "GET /v1/route?from=1&to=2";
@@ -116,10 +116,11 @@ class ReleasedSpaceTest {
   }
 
   @Test
-  void theCommandDiscardsNoRepairOfTheLastReleasesRules() throws Exception {
-    try (Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+  void theCommandDiscardsNoRepairOfTheRulesOf040() throws Exception {
+    try (Embedded node = Embedded.start()) {
       restoreLevel4(node, SPACE);
-      Space space = MeridianSpace.open(node.client(), node.client().find(SPACE).orElseThrow());
+      Space space =
+          node.client().space(SPACE, MeridianSpace.rules(node.client().find(SPACE).orElseThrow()));
       space.write(new Change(1L << 39, new Edit.Lift(0, 0)));
       assertThat(space.freshVersion().parked()).isOne();
       String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
@@ -197,7 +198,7 @@ class ReleasedSpaceTest {
     String detour = "POST /v1/traffic?add=true 2,20,1 21,10,1 100,119,1";
     String round = "\"time\":678850,\"path\":[1,2,3,4,5]";
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+        Embedded node = Embedded.start()) {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
       Graph map =
           OpenStreetMap.read(Files.copy(fixture.getPath("map.osm"), folder.resolve("m.osm")));
@@ -215,9 +216,6 @@ class ReleasedSpaceTest {
         assertThat(send(service, directions).body())
             .contains("DisabledDataset", "release the map again");
 
-        assertThatThrownBy(() -> new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {}))
-            .hasMessageContaining("cluster finalize");
-        node.finalizeUpgrade();
         var loader = new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {});
         answer(service, "POST /v1/traffic 10,4,7");
         loader.load(map, List.of(), true);
@@ -239,7 +237,7 @@ class ReleasedSpaceTest {
   void aMapWithZonesRefusesJustTheTripsThatItWouldSendThroughOne() throws Exception {
     Path zip = Path.of(getClass().getResource("/opened-zones-4.zip").toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+        Embedded node = Embedded.start()) {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
       try (Service service = serve(node)) {
         for (int island = 1000; island <= 4000; island += 1000) {
@@ -301,15 +299,15 @@ class ReleasedSpaceTest {
     }
   }
 
-  /** A service of 0.4.0 would give a crossing's cost as a time, and it may run at level 4. */
+  /** The last release may be unable to load the rules in it. */
   @Test
-  void aMapWithZonesGetsIntoNoClusterAtLevel4ByABackup() throws Exception {
+  void aNewMapGetsIntoNoUnfinalizedClusterByABackup() throws Exception {
     Path zip = Path.of(getClass().getResource("/zoned-space-4.zip").toURI());
     Path early = folder.resolve("early");
     Path late = folder.resolve("late");
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        Embedded from = Embedded.start(folder.resolve("from"), 4);
-        Embedded to = Embedded.start(folder.resolve("to"), 4)) {
+        Embedded from = Embedded.start(folder.resolve("from"), 6);
+        Embedded to = Embedded.start(folder.resolve("to"), 6)) {
       Restore.from(fixture.getPath("backup"), from.client(), Optional.empty(), OptionalInt.empty());
       Backup.save(from.client(), SPACE, early);
       from.finalizeUpgrade();
@@ -319,7 +317,7 @@ class ReleasedSpaceTest {
       Backup.save(from.client(), SPACE, late);
 
       assertThat(Files.readAllBytes(early))
-          .startsWith("blackboard backup\n\0\0\0\3".getBytes(UTF_8));
+          .startsWith("blackboard backup\n\0\0\0\5".getBytes(UTF_8));
       assertThatThrownBy(
               () -> Restore.from(late, to.client(), Optional.empty(), OptionalInt.empty()))
           .hasMessageContaining("cluster finalize");

@@ -161,7 +161,7 @@ public class ClientContext implements AutoCloseable {
 
   /** The cluster's level, as far as this client has heard. Any thread may ask, and none waits. */
   public FormatLevel level() {
-    return directory.known().map(ClusterMap::level).orElse(FormatLevel.V6);
+    return directory.known().map(ClusterMap::level).orElse(FormatLevel.FLOOR);
   }
 
   /** The cluster map as some node has it. This needs no majority, and may be a little behind. */

@@ -183,7 +183,7 @@ public final class Deployer {
                 .thenCompose(_ -> deployer.attempt(MOST_ATTEMPTS)));
   }
 
-  /** If the present program does not load, its partitions remember. None has one at level 4. */
+  /** If the present program does not load, its partitions remember. */
   private CompletableFuture<Long> dataVersion() {
     if (present != null) return completedFuture((long) present.dataVersion());
     return client.onLoop(this::storedDataVersion);

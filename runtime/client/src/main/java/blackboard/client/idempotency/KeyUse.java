@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * What is stored of an idempotency key: its {@link FirstUse}, and at level 5 a write's plan.
+ * What is stored of an idempotency key: its {@link FirstUse}, and a write's plan.
  *
  * @param formerPartitions how many the space had at the use, if {@link MovedKeys} has moved it
  *     since; else 0

@@ -142,11 +142,7 @@ final class Clients {
 
   /** A refusal for good would tell the caller that its data is at fault. */
   private Envelope shutOut(Envelope call, FormatLevel spoken) {
-    String why = Speaks.refusal(spoken, owner.level());
-    // Nodes of the caller's own release may still serve it, and only a redirect sends it to them.
-    return spoken.isAtLeast(owner.level()) && !(call instanceof Envelope.ToNode)
-        ? new Redirect(numberOf(call), 0, why, false)
-        : new Unread(numberOf(call), false, why);
+    return new Unread(numberOf(call), false, Speaks.refusal(spoken, owner.level()));
   }
 
   private static long numberOf(Envelope call) {
@@ -227,7 +223,7 @@ final class Clients {
     private final @Nullable Login login;
     private volatile boolean open = true;
     private volatile long heardNanos;
-    private FormatLevel reads = FormatLevel.V4;
+    private FormatLevel reads = FormatLevel.UNNAMED;
     private boolean paused;
 
     Client(Connection connection) {

@@ -252,7 +252,7 @@ public final class Storage implements AutoCloseable {
     return outOfRoom() ? 0 : room.freeBytes();
   }
 
-  /** Says whether to keep a {@link CheckpointList}. That needs level 6. */
+  /** Says whether to keep a {@link CheckpointList}. */
   public void listCheckpoints(boolean lists) {
 
     listsCheckpoints = lists;

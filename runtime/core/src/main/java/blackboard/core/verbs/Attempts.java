@@ -95,15 +95,10 @@ final class Attempts {
         && ledger.phase().revision() > take.taker().revision()) {
       return redate(call);
     }
-    return switch (sessions.earlier(
-        change.id(), dating.mostDelayMillis(change.id(), call.caller))) {
+    return switch (sessions.earlier(change.id())) {
       case Sessions.Earlier.Replied(byte[] reply) when !sessions.givesWay(reply, change) ->
           replay(call, change, reply, turn);
       case Sessions.Earlier.Replied _, Sessions.Earlier.None _ -> firstCopy(call, change, turn);
-      case Sessions.Earlier.Unclear _ -> {
-        leases.spare(change, call.earliestMillis);
-        yield redate(call);
-      }
     };
   }
 
@@ -173,7 +168,9 @@ final class Attempts {
     return ANSWERED;
   }
 
-  /** Level 4's removal has no fence, so it counts only up to the revision that its id names. */
+  /**
+   * A client's plain removal has no fence, so it counts only up to the revision that its id names.
+   */
   private static int lastRevision(Request.Change change, Call call) {
     return change instanceof Request.Remove && call.caller.isClient()
         ? change.id().revision()

@@ -154,7 +154,7 @@ final class Imports {
     store.put(Trees.tuples(type), spot.high(), spot.low(), row, parcel.bytes());
     stored
         .parked()
-        .map(parked -> new Failure(parked.rule(), parked.error()).encodeFor(context.store))
+        .map(parked -> new Failure(parked.rule(), parked.error()).encode())
         .ifPresent(failure -> store.put(Trees.parked(type), spot.high(), spot.low(), row, failure));
     if (stored.ageMillis().isPresent()) {
       byte[] arrived = MILLIS.encode(context.clockMillis - stored.ageMillis().getAsLong());

@@ -74,9 +74,6 @@ final class Sessions {
 
     /** The request is new. */
     record None() implements Earlier {}
-
-    /** Whether it is a repeat or a new use of its key depends on how long it was on its way. */
-    record Unclear() implements Earlier {}
   }
 
   Sessions(Context context) {
@@ -90,8 +87,7 @@ final class Sessions {
     return !id.isShared() && id.sequence() >= 0 && read(store, id.session(), id.sequence()) != null;
   }
 
-  /** The delay is the longest that this copy can have been on its way. */
-  Earlier earlier(RequestId id, long delayMillis) {
+  Earlier earlier(RequestId id) {
     if (id.sequence() < 0 || id.sequence() == LATEST_STEP || id.doneBelow() > id.sequence()) {
       throw Refusal.invalid(
           "request %d cannot be done below %d".formatted(id.sequence(), id.doneBelow()));
@@ -105,9 +101,6 @@ final class Sessions {
       long ageAtCall = context.clockMillis - id.ageMillis() - logged.millis();
       if (ageAtCall <= Timings.KEEP_REPLY_MILLIS) {
         return new Earlier.Replied(logged.reply());
-      }
-      if (ageAtCall - delayMillis <= Timings.KEEP_REPLY_MILLIS - Timings.CALL_MILLIS) {
-        return new Earlier.Unclear();
       }
     }
     if (id.sequence() < floor(id.session()) || id.ageMillis() > id.mostAgeMillis()) {
@@ -326,7 +319,7 @@ final class Sessions {
   private Reply.@Nullable Step lastStepOfFormatTwo(Key session) {
     Reply.Step last = null;
     for (long number = 1; number <= (last == null ? 1 : last.number() + 2); number++) {
-      if (earlier(new RequestId(session, number, 0, 0), 0) instanceof Earlier.Replied(byte[] reply)
+      if (earlier(new RequestId(session, number, 0, 0)) instanceof Earlier.Replied(byte[] reply)
           && Outgoing.REPLIES.decode(reply) instanceof Reply.Remembered step) {
         last = new Reply.Step(number, step.value());
       }

@@ -149,7 +149,7 @@ class VerdictTest {
     /** The last group begins in the last writes, so that it can be lost without a trace. */
     private void fill(Storage storage) {
       var control = new Placement(1, List.of(1), List.of(), 1, List.of());
-      var rows = ClusterMap.startingAt(FormatLevel.V5);
+      var rows = ClusterMap.startingAt(FormatLevel.FLOOR);
       var map = new ClusterMap(7, 1, 0, List.of(), control, List.of(), 0, Roll.EMPTY, rows);
       storage.saveBlob("map", Codec.of(ClusterMap.class).encode(map), () -> {});
       storage.group(new Group(-1, 0));

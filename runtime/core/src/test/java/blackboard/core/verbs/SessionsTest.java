@@ -98,8 +98,8 @@ class SessionsTest {
   }
 
   private byte @Nullable [] replyTo(RequestId id) {
-    Sessions.Earlier earlier = sessions.earlier(id, 0);
-    assertThat(earlier).isNotInstanceOf(Sessions.Earlier.Unclear.class);
+    Sessions.Earlier earlier = sessions.earlier(id);
+
     return earlier instanceof Sessions.Earlier.Replied(byte[] reply) ? reply : null;
   }
 }

@@ -197,7 +197,7 @@ final class Probe implements AutoCloseable {
   }
 
   private static NodeReply.Levels levelsIn(NodeReply reply) {
-    return reply instanceof NodeReply.Levels told ? told : NodeReply.Levels.OF_0_4;
+    return reply instanceof NodeReply.Levels told ? told : NodeReply.Levels.UNNAMED;
   }
 
   /** The statuses of the nodes that answer, by address. */

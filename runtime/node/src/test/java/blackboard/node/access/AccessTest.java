@@ -19,7 +19,6 @@ import blackboard.client.transport.Futures;
 import blackboard.core.mesh.Handshake;
 import blackboard.core.mesh.Peers;
 import blackboard.net.Address;
-import blackboard.node.Embedded;
 import blackboard.node.Ran;
 import blackboard.node.verbs.Workshop;
 import blackboard.node.verbs.Workshop.Divide;
@@ -28,7 +27,6 @@ import blackboard.node.verbs.Workshop.Stock;
 import blackboard.node.verbs.Workshop.Total;
 import blackboard.wire.Envelope;
 import blackboard.wire.Speaks;
-import blackboard.wire.access.Role;
 import blackboard.wire.access.Token;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlRequest;
@@ -469,19 +467,6 @@ class AccessTest {
     Ran ran = cluster.run("all", command);
     assertThat(ran.exit()).isEqualTo(1);
     assertThat(ran.err()).contains(complaint);
-  }
-
-  @Test
-  void thereAreNoneBeforeTheUpgradeIsFinalized(@TempDir Path data) {
-    try (Embedded old = Embedded.start(data, 4)) {
-      var access = new Access(old.client().client());
-      assertThat(catchThrowable(() -> access.add("a", Role.READ, List.of())))
-          .hasMessageContaining("cluster finalize");
-
-      old.finalizeUpgrade();
-      access.add("a", Role.READ, List.of());
-      assertThat(access.list()).hasSize(1);
-    }
   }
 
   @Test

@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes 1 and 2 hold replicas, and node 2 is down. Node 3 is down too, and holds nothing. */
 class FinalizerTest {
-  private static final Levels READY = new Levels(FormatLevel.V6, FormatLevel.V5, List.of());
+  private static final Levels READY = new Levels(FormatLevel.NEWEST, FormatLevel.FLOOR, List.of());
   private static final Levels SERVING_OLD_CLIENT =
-      new Levels(FormatLevel.V6, FormatLevel.V5, List.of("10.0.0.9:5000"));
+      new Levels(FormatLevel.NEWEST, FormatLevel.FLOOR, List.of("10.0.0.9:5000"));
   private static final ClusterMap MAP =
       new ClusterMap(
           1,
@@ -40,19 +40,11 @@ class FinalizerTest {
 
   @Test
   void anOldNodeIsInTheWayEvenIfItHoldsNothing() {
-    var old = new Levels(FormatLevel.V5, FormatLevel.V5, List.of());
+    var old = new Levels(FormatLevel.FLOOR, FormatLevel.FLOOR, List.of());
     assertThat(Finalizer.obstacles(MAP, Map.of(1, READY, 2, READY, 3, old), true))
         .singleElement()
         .asString()
         .contains("still runs on node 3");
-  }
-
-  @Test
-  void aNodeThatCannotBeRolledGetsTheUpgradeStep() {
-    assertThat(Finalizer.obstacles(MAP, Map.of(1, READY, 2, READY, 3, Levels.OF_0_4), true))
-        .singleElement()
-        .asString()
-        .contains("first upgrade every process to 0.5.0");
   }
 
   @Test

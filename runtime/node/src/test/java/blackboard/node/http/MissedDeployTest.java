@@ -50,8 +50,8 @@ class MissedDeployTest {
   private Space space;
 
   /** Leaves one tuple of each type for "Ann" and, before it, one or two for "ann". */
-  private void missDeploy(int level) throws Exception {
-    node = Embedded.start(folder.resolve("data"), level);
+  private void missDeploy() throws Exception {
+    node = Embedded.start(folder.resolve("data"));
     var anyPort = new Address("127.0.0.1", 0);
     http =
         NodeHttp.start(anyPort, node.address(), Optional.empty(), new Account(1L << 30), _ -> {});
@@ -94,34 +94,34 @@ class MissedDeployTest {
           GET tuples/Job/explain?name=%s false
           """)
   void aTemplateFindsItsOwnTuple(String method, String path, boolean keyed) throws Exception {
-    missDeploy(5);
+    missDeploy();
     assertThat(call(method, path.formatted(ANN), "", keyed)).contains(ANN).doesNotContain("ann");
   }
 
   @Test
   void aCount() throws Exception {
-    missDeploy(5);
+    missDeploy();
     assertThat(call("GET", "tuples/Job/count?name=" + ANN, "", false)).contains("\"count\":1");
   }
 
   @Test
   void aQuestion() throws Exception {
-    missDeploy(5);
+    missDeploy();
     assertThat(call("POST", "queries/Name", ANN, false)).contains("\"Ann\"");
   }
 
   @Test
   void aWatch() throws Exception {
-    missDeploy(5);
+    missDeploy();
     String cursor = call("POST", "tuples/Job/watch?name=" + ANN, "", false).split("\"", -1)[3];
     write("Job", JOB.replace("Ann", "ann") + JOB);
     assertThat(call("GET", "watches/" + cursor, "", false)).contains(JOB).doesNotContain("\"ann\"");
   }
 
   @ParameterizedTest
-  @CsvSource({"4, name, false", "5, name, false", "5, at_key, false", "4, name, true"})
-  void aRemoval(int level, String parameter, boolean keyed) throws Exception {
-    missDeploy(level);
+  @CsvSource({"name, false", "at_key, false", "name, true"})
+  void aRemoval(String parameter, boolean keyed) throws Exception {
+    missDeploy();
     assertThat(call("DELETE", "tuples/User?" + parameter + "=" + ANN, "", keyed))
         .contains("version");
     assertThat(space.readAll(Match.of(User.class))).containsExactly(new User(new Name("ann")));
@@ -131,7 +131,7 @@ class MissedDeployTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJavaClientsTakeOrRemoval(boolean removes) throws Exception {
-    missDeploy(5);
+    missDeploy();
     var ann = Match.of(User.class).where(User::name, new Name("Ann"));
     if (removes) {
       try {

@@ -130,15 +130,6 @@ class DebuggingTest {
   }
 
   @Test
-  void noStackIsStoredAtLevel4(@TempDir Path folder) {
-    try (Embedded old = Embedded.start(folder, 4)) {
-      Parked.Task task = failAFare(old, old.deploy(new Faulty()));
-      assertThat(task.error()).contains("a bad");
-      assertThat(task.stack()).isEmpty();
-    }
-  }
-
-  @Test
   void aReplayRunsOnlyThatTaskWithItsInputs() {
     Space deployed = embedded.deploy(new Faulty());
     failAFare(embedded, deployed);

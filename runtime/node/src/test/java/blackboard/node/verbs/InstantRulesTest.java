@@ -1,18 +1,15 @@
 package blackboard.node.verbs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class InstantRulesTest {
   record Offer(long id, Instant end) {}
@@ -26,10 +23,9 @@ class InstantRulesTest {
   }
 
   @Test
-  void theyDeployOnceTheUpgradeIsFinalizedAndFollowAnAdvancedClock(@TempDir Path folder) {
-    try (Embedded node = Embedded.start(folder, 4)) {
-      assertThatThrownBy(() -> node.deploy(new Offers())).hasMessageContaining("cluster finalize");
-      node.finalizeUpgrade();
+  void theyFollowAnAdvancedClock() {
+    try (Embedded node = Embedded.start()) {
+
       Space space = node.deploy(new Offers());
       var late = new Offer(2, Instant.now().plus(Duration.ofDays(3)));
       space.write(new Offer(1, Instant.now().plus(Duration.ofDays(1))), late);

@@ -270,17 +270,4 @@ class NestedFieldsTest {
     assertThat(space.readAll(Match.of(Leg.class)))
         .containsExactlyInAnyOrder(new Leg(9, order), new Leg(1, order));
   }
-
-  @Test
-  void itWaitsForTheUpgradeToBeFinalized(@TempDir Path folder) {
-    try (Embedded node = Embedded.start(folder, 4)) {
-      node.deploy("vans", new Old(), Deployment.DEFAULT)
-          .write(new Old.Van(2, new Old.Order(10), 3));
-      assertThatThrownBy(() -> node.deploy("vans", new Tipping(), Deployment.DEFAULT))
-          .hasMessageContainingAll("nested record", "cluster finalize");
-      node.finalizeUpgrade();
-      assertThat(vans(node.deploy("vans", new Tipping(), Deployment.DEFAULT)))
-          .containsExactly(new Van(2, new Order(10, 0), 3, ""));
-    }
-  }
 }

@@ -2,7 +2,6 @@ package blackboard.node.verbs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -11,14 +10,12 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.node.data.TupleJson;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -130,15 +127,6 @@ class SkippedFieldsTest {
     assertThat(space.readAll(Match.of(Grown.Bid.class).where("limit", 0L).where("name", "")))
         .containsExactly(new Grown.Bid(1, 0, "", 2));
     assertThat(space.readAll(Match.of(Grown.Bid.class).where("limit", 128L))).isEmpty();
-  }
-
-  @Test
-  void itIsRefusedWhileALeaderMayTakeTheMarkForADefault(@TempDir Path folder) {
-    try (Embedded node = Embedded.start(folder, 5)) {
-      Space space = grown(node, false);
-      assertThatThrownBy(() -> write(space, "Sum", "[{'id': 1, 'count': 2}]"))
-          .hasMessageContainingAll("note", "give it too");
-    }
   }
 
   private static Space grown(Embedded node, boolean inRuns) {

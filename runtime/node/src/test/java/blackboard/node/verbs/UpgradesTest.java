@@ -170,19 +170,6 @@ class UpgradesTest {
   }
 
   @Test
-  void anInterfaceThatTheLastReleaseLacksWaitsForFinalizing(@TempDir Path data) throws IOException {
-    String part =
-        "record Part() implements OpenToWriters.Partly {"
-            + " public boolean isOpenToWriters() { return true; } }";
-    byte[] jar = jar(part, "User::mail", "new User.Part();");
-    try (Embedded unfinalized = Embedded.start(data, 5)) {
-      assertThatThrownBy(() -> unfinalized.client().deploy("users", jar, Deployment.DEFAULT))
-          .hasMessageContainingAll("OpenToWriters.Partly", "finalize");
-    }
-    assertThat(cluster.deploy("users", jar, Deployment.DEFAULT).revision()).isOne();
-  }
-
-  @Test
   void theDataVersionNeverFalls() throws IOException {
     SpaceInfo first = deploy("", "User::mail");
     SpaceInfo raised = deploy("", "User::mail", "r.dataVersion(2);");

@@ -6,8 +6,8 @@ import java.util.List;
 /**
  * What the cluster keeps of a named token.
  *
- * @param spaces their names, or none for all spaces. From level 6 on, the map marks those that have
- *     been {@link #dropped}.
+ * @param spaces their names, or none for all spaces. The map marks those that have been {@link
+ *     #dropped}.
  * @param digest see {@link Token#digest}
  */
 @Since(5)

@@ -24,7 +24,7 @@ public sealed interface NodeRequest {
   /** Gets {@link NodeReply.Status}. */
   record GetStatus() implements NodeRequest {}
 
-  /** Gets {@link NodeReply.Diagnosis}, or a refusal from a node of 0.4.0. */
+  /** Gets {@link NodeReply.Diagnosis}. */
   @Since(value = 5, anyLevel = true)
   record Diagnose() implements NodeRequest {}
 
@@ -95,11 +95,11 @@ public sealed interface NodeRequest {
    */
   record Reserve(int space, int heldRevision, List<Long> growthBytes) implements NodeRequest {}
 
-  /** Gets {@link NodeReply.Levels}, or a refusal from a node of 0.4.0. */
+  /** Gets {@link NodeReply.Levels}. */
   @Since(value = 5, anyLevel = true)
   record GetLevels() implements NodeRequest {}
 
-  /** Gets {@link NodeReply.Security}, or a refusal from a node of 0.4.0. */
+  /** Gets {@link NodeReply.Security}. */
   @Since(value = 5, anyLevel = true)
   record GetSecurity() implements NodeRequest {}
 
@@ -129,7 +129,7 @@ public sealed interface NodeRequest {
   @Since(5)
   record RedeemStopToken(int node, long token, long claim) implements NodeRequest {}
 
-  /** Gets {@link NodeReply.Intact}, or a refusal from a node of 0.4.0. */
+  /** Gets {@link NodeReply.Intact}. */
   @Since(value = 5, anyLevel = true)
   record GetIntact() implements NodeRequest {}
 
@@ -145,7 +145,7 @@ public sealed interface NodeRequest {
   @Since(value = 5, anyLevel = true)
   record Create(long bootId) implements NodeRequest {}
 
-  /** Gets {@link NodeReply.WallClock}, or a refusal from a node of 0.5.0. */
+  /** Gets {@link NodeReply.WallClock}. */
   @Since(value = 6, anyLevel = true)
   record GetWallClock() implements NodeRequest {}
 

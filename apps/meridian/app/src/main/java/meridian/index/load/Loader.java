@@ -109,7 +109,7 @@ public final class Loader {
     this.name = space;
     this.deployment = deployment;
     this.progress = progress;
-    if (cluster.find(space).filter(MeridianSpace::hasGates).isEmpty()) {
+    if (cluster.find(space).filter(MeridianSpace::hasRecentRules).isEmpty()) {
       MeridianSpace.requireFinalized(cluster, "this load");
     }
     // A release that keeps the rules is only writes to the nodes, so they would not refuse it.

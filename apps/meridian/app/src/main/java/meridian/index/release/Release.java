@@ -27,7 +27,6 @@ import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
 import meridian.index.DataLoss;
-import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.build.Assembly;
@@ -127,9 +126,6 @@ public final class Release {
   private boolean lacksIncidents;
   private boolean isSwitchInDoubt;
 
-  /** If not, the space has those of 0.5.0, since the upgrade is not finalized. */
-  private boolean hasNewRules;
-
   private long ownedNanos = System.nanoTime();
 
   private Release(
@@ -164,7 +160,7 @@ public final class Release {
       var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
       long wanted = numbers.map(settings.leastMap());
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
-      hasNewRules = settings.deployRules();
+      settings.deployRules();
       read(mirror, DataLoss::missingStart).forEach(space::write);
       if (settings.mayOverlap(space, before.served())) {
         space.write(new Overlap(Catalog.KEY, loader));
@@ -224,14 +220,6 @@ public final class Release {
         new IncidentRepair(space, mirror, old, Incident::ends).run();
       }
       VertexMatching succession = match();
-      if (!hasNewRules) {
-        // The rules of 0.5.0 cannot ask for a name that they lack.
-        space.scan(Match.of(Incident.class)).forEach(it -> succession.addEdges(it.ends()));
-      }
-      if (!hasNewRules && succession.resizesAnyEdge()) {
-        throw new BadInputException(
-            "this map changes the lengths of some edges, and the rules of 0.5.0 would change their speeds with them; run 'blackboard cluster finalize' first");
-      }
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
       var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
       StoredMap whole = job.graph().map();
@@ -247,7 +235,7 @@ public final class Release {
       Catalog catalog = upload(next);
       awaitServices();
       carryOver(succession, next);
-      switchTo(catalog, next, succession, origins, hasLostData);
+      switchTo(catalog, next, origins, hasLostData);
     } catch (RuntimeException e) {
       if (abandon(e) || !isSwitchInDoubt) {
         throw e;
@@ -261,7 +249,7 @@ public final class Release {
     var settlement = new Settlement(space, mirror, old, leftovers, progress);
     try {
       // An old cell that had failed, or was lost, may have passed on a block but not its end.
-      if (lacksIncidents || !hasNewRules) {
+      if (lacksIncidents) {
         settlement.repairIncidents();
         space.write(start);
       }
@@ -404,16 +392,8 @@ public final class Release {
     return catalog;
   }
 
-  /** The rules of 0.5.0 take plain changes, and may be replaced before they have seen them. */
-  private void unload(List<Record> changes, Upload upload) {
-    if (!hasNewRules) {
-      upload.all(changes);
-      own();
-    }
-    if (hasNewRules
-        || cluster.find(space.spec().name()).filter(MeridianSpace::lacksTypes).isEmpty()) {
-      upload.all(changes.stream().map(it -> new Unloading((Change) it)));
-    }
+  private static void unload(List<Record> changes, Upload upload) {
+    upload.all(changes.stream().map(it -> new Unloading((Change) it)));
   }
 
   private void awaitServices() {
@@ -454,17 +434,11 @@ public final class Release {
   }
 
   private void switchTo(
-      Catalog catalog,
-      Register next,
-      VertexMatching succession,
-      OriginCarrier origins,
-      boolean hasLostData) {
+      Catalog catalog, Register next, OriginCarrier origins, boolean hasLostData) {
     // The rules can tell a stranded task from a late write only if it failed after the hand-over.
     space.retryAll();
     var incidents = new IncidentCarrier(space, new Renumbering(mirror, old, catalog), permit);
-    if (hasNewRules) {
-      incidents.run();
-    }
+    incidents.run();
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
@@ -479,9 +453,7 @@ public final class Release {
 
                   List<Parked.Task> failed = space.parked(Settlement.MOST_PARKED).tasks();
                   refuseIfFailed(failed, catalog);
-                  if (hasLostData
-                      || !failed.isEmpty()
-                      || !(hasNewRules || incidents.isNeedless(succession))) {
+                  if (hasLostData || !failed.isEmpty()) {
                     lacksIncidents = true;
                     space.write(new BuildStart(map, start.run(), true));
                   }

@@ -105,13 +105,11 @@ public final class Settings {
     return new ReleaseRoom(cluster.client(), spec, replicas);
   }
 
-  /** Returns false if the space must keep the rules of 0.5.0 for now. */
-  boolean deployRules() {
-    if (!MeridianSpace.isFinalized(cluster) && MeridianSpace.hasGates(spec)) {
-      return false;
+  /** Until the upgrade is finalized, a space keeps the last release's rules. */
+  void deployRules() {
+    if (MeridianSpace.isFinalized(cluster) || !MeridianSpace.hasRecentRules(spec)) {
+      MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
     }
-    MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
-    return true;
   }
 
   /**

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.rules.BuildStart;
@@ -72,9 +71,7 @@ final class Settlement {
     progress.accept("listing what does not fit the new map");
     reportTraffic();
     leftovers.save();
-    if (MeridianSpace.has(space, Incident.Narrowing.class)) {
-      renumbering(Release.state(mirror).served()).ifPresent(it -> it.narrowIncidents(space));
-    }
+    renumbering(Release.state(mirror).served()).ifPresent(it -> it.narrowIncidents(space));
     discardFailures();
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
     var starts = Match.of(BuildStart.class).at(Catalog.KEY);

@@ -114,17 +114,6 @@ final class VertexMatching {
     }
   }
 
-  /** Has the old cells learn the names for some edges that the new graph may lack, given by ids. */
-  void addEdges(long[] ends) {
-    for (int i = 0; i < ends.length; i += 2) {
-      int tail = graph.vertexOf(ends[i]);
-      int head = graph.vertexOf(ends[i + 1]);
-      if (isKept(tail) && isKept(head)) {
-        noteFarEnd(tail, head);
-      }
-    }
-  }
-
   private void match(Places places) {
     int first = nativeCount;
     int vertex = -1;
@@ -226,10 +215,6 @@ final class VertexMatching {
 
   private boolean renumbers() {
     return movedCount * IDS_PER_STRAY_MOVE > movedCount + nativeCount;
-  }
-
-  boolean resizesAnyEdge() {
-    return endsByCell.values().stream().anyMatch(ends -> !ends.resized().isEmpty());
   }
 
   /** What an old cell needs to pass its traffic on to the next map. */

@@ -290,7 +290,7 @@ public final class Matcher {
     store(task);
     int tree = Trees.parked(task.type());
     boolean fits = store.sizeBytes(tree) < WHOLE_FAILURES_BYTES || room.freeBytes() > 0;
-    byte[] bytes = (fits ? failure : failure.shortened()).encodeFor(store);
+    byte[] bytes = (fits ? failure : failure.shortened()).encode();
     store.put(tree, task.high, task.low, task.row, bytes);
     room.charge(Math.max(0, bytes.length + Store.ROW_OVERHEAD_BYTES - TupleCosts.TASK_BYTES));
     changed(task.type(), task.high, task.low);

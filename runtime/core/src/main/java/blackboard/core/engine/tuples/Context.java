@@ -69,7 +69,7 @@ public final class Context {
   /** The level whose forms a partition's state may hold. */
   public static FormatLevel levelOf(Store store) {
     byte[] stored = store.get(Trees.META, Trees.META_LEVEL, 0, 0);
-    return stored == null ? FormatLevel.V4 : new FormatLevel(stored[0]);
+    return stored == null ? FormatLevel.UNNAMED : new FormatLevel(stored[0]);
   }
 
   /**

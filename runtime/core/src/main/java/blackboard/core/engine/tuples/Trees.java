@@ -58,42 +58,40 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, number): when all lower numbers had been drawn. */
   public static final long META_MARKS = 56;
 
-  /** The partition's format level, from level 5 on. */
+  /** The partition's format level. */
   public static final long META_LEVEL = 64;
 
-  /** Also in {@link #META}, from level 5 on, at (this, 0, 0): the data version, unless it is 0. */
+  /** Also in {@link #META}, at (this, 0, 0): the data version, unless it is 0. */
   public static final long META_DATA_VERSION = 65;
 
-  /** Also in {@link #META}, from level 5 on, at (this, a source): how far that is appended. */
+  /** Also in {@link #META}, at (this, a source): how far that is appended. */
   public static final long META_SOURCES = 80;
 
-  /** Also in {@link #META}, from level 5 on, at (this, holder, type): a drain's latest batch. */
+  /** Also in {@link #META}, at (this, holder, type): a drain's latest batch. */
   public static final long META_DRAINS = 81;
 
-  /** Likewise, from level 6 on: the batch that was open at the backup, until its holder is back. */
+  /** Likewise: the batch that was open at the backup, until its holder is back. */
   public static final long META_RESTORED_BATCHES = 82;
 
-  /**
-   * Also in {@link #META}, from level 6 on, at (this, a source): its progress before coming runs.
-   */
+  /** Also in {@link #META}, at (this, a source): its progress before coming runs. */
   public static final long META_SOURCES_BEFORE = 83;
 
   /**
-   * Also in {@link #META}, from level 5 on, at (this, 0, number): a {@link StoredIndex}. The
-   * entries of all indexes are the rows of that tree whose keys begin with a negative number.
+   * Also in {@link #META}, at (this, 0, number): a {@link StoredIndex}. The entries of all indexes
+   * are the rows of that tree whose keys begin with a negative number.
    */
   public static final long META_INDEXES = 96;
 
   /**
-   * Also in {@link #META}, from level 6 on, at (this, the number of its place's first, its own
-   * number): arrivals yet to be merged.
+   * Also in {@link #META}, at (this, the number of its place's first, its own number): arrivals yet
+   * to be merged.
    */
   public static final long META_OWED_MERGES = 120;
 
-  /** Also in {@link #META}, from level 6 on, at (this, 0, time): how {@link WallClock} was set. */
+  /** Also in {@link #META}, at (this, 0, time): how {@link WallClock} was set. */
   public static final long META_WALL_CLOCK = 147;
 
-  /** Also in {@link #META}, from level 6 on, at (this, date, row): a regrouped tuple's key. */
+  /** Also in {@link #META}, at (this, date, row): a regrouped tuple's key. */
   public static final long META_BY_ARRIVAL = 148;
 
   /** Also in {@link #META}, at (this, a hash of its spot, its row): a tuple has been retried. */

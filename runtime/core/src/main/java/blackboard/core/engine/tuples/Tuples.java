@@ -155,7 +155,7 @@ public final class Tuples {
     while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row)) {
       row++;
     }
-    store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, why.encodeFor(store));
+    store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, why.encode());
     return parcel.atRow(row);
   }
 
