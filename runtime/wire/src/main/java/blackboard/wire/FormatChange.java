@@ -18,6 +18,8 @@ public enum FormatChange {
    * The applications that ship with this release deploy their rules, which the last may not load.
    */
   BUNDLED_RULES(7),
+  /** A later tier asks when its run began, and files a release under its run. */
+  RUN_TIMES(7),
   ;
 
   private final int level;

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.time.Instant;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +35,10 @@ class LaggingTierTest {
 
   record Deadline(long key, long item) {}
 
+  record Relayed(long key, long epochMillis) {}
+
+  record Expiry(long key, long epochMillis) {}
+
   record Bill(long key, int cents) {}
 
   record Hop(long key, int left) {}
@@ -55,6 +60,15 @@ class LaggingTierTest {
           .rule("deadline", rules.bag(Deadline.class, keys, Deadline::key))
           .after(SOON)
           .with(prices.existing(Deadline::item))
+          .fire((due, price, out) -> out.emit(bills, new Bill(due.key, price.get().cents)));
+      var expiries = rules.bag(Expiry.class, keys, Expiry::key);
+      rules
+          .rule("relay", rules.bag(Relayed.class, keys, Relayed::key))
+          .fire((it, out) -> out.emit(expiries, new Expiry(HERE, it.epochMillis)));
+      rules
+          .rule("expire", expiries)
+          .at(it -> Instant.ofEpochMilli(it.epochMillis))
+          .with(prices.existing(_ -> BESIDE))
           .fire((due, price, out) -> out.emit(bills, new Bill(due.key, price.get().cents)));
       var hops = rules.bag(Hop.class, keys, Hop::key);
       rules
@@ -108,9 +122,12 @@ class LaggingTierTest {
   }
 
   private void restartLeader() {
-    SimNode leader = script.leader(script.partition(partitionHere()));
-    leader.kill();
-    leader.start();
+    restart(script.leader(script.partition(partitionHere())));
+  }
+
+  private static void restart(SimNode node) {
+    node.kill();
+    node.start();
   }
 
   private void assertBilled(int cents) {
@@ -129,13 +146,48 @@ class LaggingTierTest {
     assertBilled(700);
   }
 
-  /** An open bug. */
-  @Test
-  void aTimerStillMissesAnEarlierWriteToAnotherPartition() {
+  @ParameterizedTest
+  @ValueSource(strings = {"no leader", "its leader", "the coordinator"})
+  void aTimerSeesAnEarlierWriteToAnotherPartition(String restarted) {
     setDeadline(BESIDE);
     lag();
     write(new Price(BESIDE, 700));
-    assertBilled(500);
+    switch (restarted) {
+      case "its leader" -> restartLeader();
+      case "the coordinator" -> restart(script.leader(script.partition(0)));
+      default -> {}
+    }
+    assertBilled(700);
+  }
+
+  @Test
+  void aLeaseRunsOutAfterAnEarlierWriteToAnotherPartition() {
+    leaseOrder(BESIDE, SOON);
+    lag();
+    write(new Price(BESIDE, 700));
+    assertBilled(700);
+  }
+
+  @Test
+  void anInstantThatPassesOnItsWayHereSeesAnEarlierWrite() {
+    write(new Price(BESIDE, 500));
+    write(new Hop(HERE, 500));
+    script.runFor(200 * MILLIS);
+    beginInFirstTier(write(new Relayed(0, nowMillis() + 2000)));
+    write(new Price(BESIDE, 700));
+    assertBilled(700);
+  }
+
+  @Test
+  void anInstantThatHadPassedFiresInTheRunThatBringsIt() {
+    write(new Price(BESIDE, 500));
+    script.runFor(60 * SECONDS);
+    write(new Relayed(0, nowMillis() - 100));
+    assertThat(script.readAll(Bill.class)).containsExactly(new Bill(HERE, 500));
+  }
+
+  private long nowMillis() {
+    return script.leader(script.partition(partitionHere())).process().epochMillis();
   }
 
   @Test
@@ -166,9 +218,8 @@ class LaggingTierTest {
     assertBilled(700);
   }
 
-  /** An open bug. */
   @Test
-  void aNewLeaderStillPutsAReleaseOffUntilALaterWrite() {
+  void aNewLeaderReturnsAReleaseBeforeALaterWrite() {
     String lease = leaseOrder(HERE, HOUR);
     long busy = write(new Hop(HERE, 500));
     script.runFor(200 * MILLIS);
@@ -179,8 +230,8 @@ class LaggingTierTest {
     write(new Price(HERE, 700));
     write(new Hop(HERE, 500));
     restartLeader();
-    assertThat(script.await(bills)).isEmpty();
-    assertBilled(700);
+    assertThat(script.await(bills)).containsExactly(new Bill(HERE, 500));
+    assertBilled(500);
   }
 
   private void parkOrder(long item) {

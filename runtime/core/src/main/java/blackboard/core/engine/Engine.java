@@ -80,6 +80,7 @@ public final class Engine {
 
   private boolean mayStartTasks;
   private long timerMillis;
+  private long certainMillis = Long.MAX_VALUE;
 
   /** What keeps a partition from being quiet. */
   public enum Activity {
@@ -161,6 +162,19 @@ public final class Engine {
     openAgenda(stage);
     matcher.paused.open(timerMillis);
     throttle.beginBatch(runner::hasTrigger);
+  }
+
+  /**
+   * Says that the timers after some time may turn out not to be due. They take their places all the
+   * same, and no task runs while there is one. A later batch may then name an earlier time.
+   */
+  public void doubtTimersAfter(long millis) {
+    certainMillis = millis;
+  }
+
+  public boolean hasTimerInDoubt() {
+    return timerMillis > certainMillis
+        && (agenda.latestDueMillis() > certainMillis || matcher.paused.holdsOne());
   }
 
   /** The stored triggers are found by key, so their timers wait until all can be put in order. */
@@ -405,7 +419,7 @@ public final class Engine {
    * wait, which costs no memory.
    */
   private boolean mayRunTasks() {
-    return mayStartTasks && !(matcher.isRebuilding() ? isRebuildStalled() : waitsForRounds());
+    return mayStartTasks && !hasTimerInDoubt() && !(matcher.isRebuilding() ? isRebuildStalled() : waitsForRounds());
   }
 
   private boolean isRebuildStalled() {

@@ -1,5 +1,6 @@
 package blackboard.core.ledger;
 
+import blackboard.wire.FormatChange;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -42,6 +43,7 @@ public final class Ledger {
   private final LifeAfterLoss life;
   private Phase phase;
   private long admittedMillis;
+  private long enteredMillis;
   private long admitBelow;
   private Balance unsettled;
   private Balance late;
@@ -53,7 +55,10 @@ public final class Ledger {
   /** By receiver. */
   private final Map<Integer, Due> dues = new TreeMap<>();
 
-  /** By run, a time before the first client's write for it was saved here. */
+  /**
+   * By run, a time before the first client's write for it was saved here. It stands in for the
+   * run's time without {@link FormatChange#RUN_TIMES}.
+   */
   private final NavigableMap<Long, Long> beforeWrites = new TreeMap<>();
 
   private List<Ending> endings;
@@ -86,6 +91,7 @@ public final class Ledger {
     endings = savedPast.endings();
     context.joint = phase.joint() || context.table.tiers() == 1;
     admittedMillis = meta.admittedMillis();
+    enteredMillis = meta.enteredMillis();
     admitBelow = meta.admitBelow();
     unsettled = meta.unsettled();
     late = meta.late();
@@ -103,7 +109,8 @@ public final class Ledger {
             context.nextNumber,
             context.logicalTime,
             unsettled,
-            late)
+            late,
+            enteredMillis)
         .save(context.store);
     var past =
         new TierMeta(
@@ -146,17 +153,45 @@ public final class Ledger {
     }
     context.logicalTime = Math.max(context.logicalTime, earliestTime(next));
     boolean admits = next.nextRun() > phase.nextRun();
+    if (admits || !next.isAdmitted()) {
+      enteredMillis = 0;
+    }
     if (admits) {
-      // What fell due after a write must not get ahead of it.
-      beforeWrites.headMap(next.nextRun()).clear();
-      admittedMillis =
-          Math.max(
-              admittedMillis,
-              beforeWrites.values().stream().reduce(context.clockMillis, Math::min));
+      timeRun(next);
       admitBelow = context.nextNumber;
     }
     phase = next;
     return admits;
+  }
+
+  /**
+   * What fell due after a write must not get ahead of it. No write is confirmed for the next run
+   * before the first tier has begun this one, or before all have begun a joint one.
+   */
+  private void timeRun(Phase run) {
+    beforeWrites.headMap(run.nextRun()).clear();
+    if (!context.level().has(FormatChange.RUN_TIMES)) {
+      admittedMillis =
+          Math.max(
+              admittedMillis,
+              beforeWrites.values().stream().reduce(context.clockMillis, Math::min));
+    } else if (context.tier == 0 || run.joint()) {
+      admittedMillis = context.clockMillis;
+    } else {
+      enteredMillis = context.clockMillis;
+    }
+  }
+
+  /** Whether the present run's time is only known to lie between two others. */
+  public boolean lacksRunTime() {
+    return enteredMillis > admittedMillis;
+  }
+
+  /** Settles the present run's time. It is stored at once, so that no later leader finds another. */
+  public void setRunTime(long millis) {
+    admittedMillis = Math.clamp(millis, admittedMillis, enteredMillis);
+    enteredMillis = 0;
+    save();
   }
 
   /**
@@ -172,6 +207,7 @@ public final class Ledger {
     context.logicalTime = Math.max(context.logicalTime, earliestTime(phase));
     context.store.clear(Trees.LATE);
     admittedMillis = context.clockMillis;
+    enteredMillis = 0;
     admitBelow = context.nextNumber;
     parkedBefore = Tuples.parkedCount(context.store);
     unsettled = Balance.ZERO;
@@ -259,8 +295,14 @@ public final class Ledger {
     return phase.version();
   }
 
+  /** What has fallen due by this time belongs to the present run. */
   public long admittedMillis() {
     return admittedMillis;
+  }
+
+  /** Nothing that falls due after this time does. */
+  public long latestRunMillis() {
+    return Math.max(admittedMillis, enteredMillis);
   }
 
   public long admitBelow() {

@@ -1,5 +1,6 @@
 package blackboard.core.ledger;
 
+import blackboard.wire.codec.Since;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Balance;
 import blackboard.core.progress.Phase;
@@ -13,6 +14,8 @@ import blackboard.wire.codec.Codec;
  * @param admitBelow the inbox rows with lower numbers belong to the present run
  * @param unsettled the balance of all chunks
  * @param late the balance of the chunks of earlier versions
+ * @param enteredMillis when a later tier entered the present run, until it has learnt the run's
+ *     time, which lies between {@code admittedMillis} and this; otherwise 0
  */
 public record Meta(
     Place place,
@@ -22,7 +25,8 @@ public record Meta(
     long nextNumber,
     long logicalTime,
     Balance unsettled,
-    Balance late) {
+    Balance late,
+    @Since(7) long enteredMillis) {
   /** A {@link Phase} as it is stored. */
   record Place(long version, int stage, long closed, int revision, boolean paused) {
     Place(Phase phase) {
@@ -39,7 +43,7 @@ public record Meta(
   public static Meta of(Store store, long firstVersion) {
     byte[] bytes = store.get(Trees.META, 0, 0, 0);
     return bytes == null
-        ? new Meta(new Place(Phase.first(firstVersion)), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO)
+        ? new Meta(new Place(Phase.first(firstVersion)), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO, 0)
         : CODEC.decode(bytes);
   }
 

@@ -25,6 +25,8 @@ final class Blockers {
     TAKER,
     /** A round of the space's last life holds keys here, and its release has not come. */
     OLD_ROUND,
+    /** Leases have ended, and only the run's time can tell whether before it. */
+    TIME,
     WRITES
   }
 
@@ -83,7 +85,10 @@ final class Blockers {
     if (!admission.hasWaiting()) {
       return OfRun.NONE;
     }
-    return admission.awaitsRelease(receivers) ? OfRun.OLD_ROUND : OfRun.WRITES;
+    if (admission.awaitsRelease(receivers)) {
+      return OfRun.OLD_ROUND;
+    }
+    return admission.awaitsRunTime() ? OfRun.TIME : OfRun.WRITES;
   }
 
   /**

@@ -126,6 +126,14 @@ final class Leader {
         calls.hear(answer, mail.phase());
         return;
       }
+      case Message.Progress(Signal.WhenBegun asked) -> {
+        parts.runTimes.answer(from, asked);
+        return;
+      }
+      case Message.Progress(Signal.BegunAt answer) -> {
+        parts.runTimes.hear(answer);
+        return;
+      }
       case Message.Progress _, Message.Inquiry _, Message.Stand _ -> {}
     }
     tracker.receive(from, mail, bringsWork);
@@ -222,6 +230,9 @@ final class Leader {
       dueMillis = Math.min(dueMillis, sendChunks(engine));
       dueMillis = Math.min(dueMillis, parts.indexBuilder.work());
     }
+    if (parts.awaitsRunTime()) {
+      dueMillis = Math.min(dueMillis, parts.runTimes.ask());
+    }
     dueMillis = Math.min(dueMillis, endWaits(engine));
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, propose(engine, entered));
@@ -279,6 +290,10 @@ final class Leader {
     CoordinatorState before = ledger.standing();
     boolean admitsRun =
         !entryIsOpen && !next.equals(before) && ledger.enter(next, senders::isAcknowledged);
+    if (admitsRun) {
+      parts.runTimes.runAdmitted();
+    }
+    parts.runTimes.settle();
     calls.enteredPhase();
     var entered = new Entered(admitsRun, before.mustLog(ledger.standing()));
     if (ledger.phase().revision() > before.first().revision() && before.first().paused()) {
@@ -329,10 +344,11 @@ final class Leader {
     if (phase.paused()) {
       receivers.rouseAll();
     }
+    engine.doubtTimersAfter(ledger.lacksRunTime() ? ledger.admittedMillis() : Long.MAX_VALUE);
     engine.beginBatch(
         phase.version(),
         inRuns ? phase.stage() : 0,
-        inRuns ? ledger.admittedMillis() : context.clockMillis,
+        inRuns ? ledger.latestRunMillis() : context.clockMillis,
         parts.mayStartTasks());
     return batch;
   }

@@ -54,6 +54,7 @@ final class LeaderParts {
   final Opening opening;
   final Cutting cutting;
   final RunQuestions runQuestions;
+  final RunTimes runTimes;
   final Blockers blockers;
   private final long zeroNanos;
   private @Nullable Engine engine;
@@ -96,6 +97,7 @@ final class LeaderParts {
     opening = new Opening(context, receivers, tracker::opening);
     cutting = new Cutting(context, outgoing);
     runQuestions = new RunQuestions(ledger, outgoing);
+    runTimes = new RunTimes(context, ledger, outgoing);
     blockers = new Blockers(context, ledger, admission, receivers, tracker::question);
   }
 
@@ -108,10 +110,17 @@ final class LeaderParts {
       return Mode.CUTTING;
     }
     return switch (blockers.ofRun()) {
-      case TAKER, OLD_ROUND -> Mode.RUN_HELD;
+      case TAKER, OLD_ROUND, TIME -> Mode.RUN_HELD;
       case WRITES -> Mode.ADMITTING;
       case NONE -> isStageOpen() ? Mode.RUNNING : Mode.AWAITING_STAGE;
     };
+  }
+
+  /** Whether a timer or a lease holds up the run until its time is known. */
+  boolean awaitsRunTime() {
+    Engine current = currentEngine();
+    return admission.awaitsRunTime()
+        || (ledger.lacksRunTime() && current != null && current.hasTimerInDoubt());
   }
 
   /** Whether tasks may run and chunks be accepted, as far as the stage's opening goes. */

@@ -122,6 +122,8 @@ final class OwnReport {
       what = awaitedRevision();
     } else if (parts.blockers.takerBlocksQuiet(parts.mayStartTasks() ? current : null)) {
       what = "waits to hear whether a taker keeps its tuples";
+    } else if (parts.awaitsRunTime()) {
+      what = "waits for partition 0 to say when the run began";
     } else {
       what =
           switch (parts.mode()) {

@@ -62,4 +62,17 @@ public sealed interface Signal {
    */
   @Since(6)
   record ThisRun(long question, long run) implements Signal {}
+
+  /**
+   * Goes straight to the coordinator, from a later tier at which something may have fallen due only
+   * after the first tier began this run.
+   *
+   * @param askedMillis by the asking partition's clock
+   */
+  @Since(7)
+  record WhenBegun(long run, long askedMillis) implements Signal {}
+
+  /** Answers {@link WhenBegun}: the run began no earlier than this, by the asker's clock. */
+  @Since(7)
+  record BegunAt(long run, long millis) implements Signal {}
 }

@@ -287,6 +287,7 @@ public final class Exports {
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
           case Edit.GiveBack back -> back.parcels().stream().map(Exports::returned);
           case Edit.PutBack back -> back.parcelsDueIn(state).stream().map(Exports::returned);
+          case Edit.Release _ -> Stream.empty();
           case Edit.Remove(Spot spot, long row) ->
               Stream.of(
                   new Content.WaitingRemoval(

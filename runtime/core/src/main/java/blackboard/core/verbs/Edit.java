@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.codec.Since;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
@@ -57,6 +58,16 @@ public sealed interface Edit {
       outputs.forEach(output -> engine.emitWritten(output.parcel, output.partition));
     }
   }
+
+  /** The end of some leases whose tuples return. It changes no tuple: see {@link Calls#admit}. */
+  @Since(7)
+  record Release(List<Leased> tuples, boolean wereDelivered) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {}
+  }
+
+  @Since(7)
+  record Leased(Spot spot, long row) {}
 
   /** A bag's tuple, and the partition of its key. */
   record Output(Parcel parcel, int partition) {}

@@ -1,5 +1,8 @@
 package blackboard.core.verbs;
 
+import java.util.Set;
+import blackboard.wire.FormatChange;
+import java.util.Collection;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
@@ -34,17 +37,16 @@ record LeaseVerbs(
     boolean mayTakeBatches = engine.schema().inRuns();
     leases.expire(
         engine.schema(),
-        engine.schema().inRuns() && Inbox.filesByRun(context)
-            ? ledger.admittedMillis()
+        engine.schema().inRuns() ? ledger.admittedMillis()
             : Long.MAX_VALUE,
         mayTakeBatches,
         held -> editor.returned(engine, held.spot(), held.row()));
   }
 
-  /** Whether a run must wait for more. In a later tier a release may look like an expiry. */
+  /** Whether a run must wait for more. In a later tier, leases may wait for its time. */
   boolean hasLeasesToReturn() {
     return Inbox.filesByRun(context)
-        ? leases.anyEndedBy(ledger.admittedMillis())
+        ? leases.anyEndedBy(ledger.latestRunMillis())
         : leases.anyReleased();
   }
 
@@ -101,7 +103,7 @@ record LeaseVerbs(
     }
     List<Edit.Output> outputs = flatten(outputsByLease);
     requireWayFor(outputs, engine);
-    overtaking.forEach(held -> leases.renew(held, 0));
+    release(overtaking, 0, engine);
     lapsed.sort(null);
     var consumed = new ArrayList<Edit.Remove>();
     for (Leases.Held held : standing.keySet()) {
@@ -176,15 +178,33 @@ record LeaseVerbs(
 
   Reply renew(Request.Renew renew, Engine engine) {
     var lapsed = new ArrayList<Integer>();
-    for (Leases.Held held : standing(engine, renew.leases(), lapsed).keySet()) {
-      if (Changes.isRelease(renew) && order.run() > ledger.phase().nextRun()) {
-        inbox.reserve(order.run());
-        leases.endNow(held, renew.leaseMillis() != Request.Renew.UNDELIVERED);
-      } else {
-        leases.renew(held, renew.leaseMillis());
-      }
+    Set<Leases.Held> standing = standing(engine, renew.leases(), lapsed).keySet();
+    if (Changes.isRelease(renew)) {
+      release(standing, renew.leaseMillis(), engine);
+    } else {
+      standing.forEach(held -> leases.renew(held, renew.leaseMillis()));
     }
     return lapsed.isEmpty() ? editor.saved() : new Reply.Lapsed(lapsed);
+  }
+
+  /**
+   * A release follows the writes that were confirmed before it. So it is filed under its run where
+   * an earlier run could still return its tuples: in a later tier, and while a run takes leases in.
+   */
+  private void release(Collection<Leases.Held> released, long millis, Engine engine) {
+    if (released.isEmpty()) {
+      return;
+    }
+    boolean wereDelivered = millis != Request.Renew.UNDELIVERED;
+    if (context.level().has(FormatChange.RUN_TIMES)
+        && (Inbox.filesByRun(context) || Inbox.holdsForReleases(context.store))) {
+      inbox.add(leases.file(released, wereDelivered), order.run(), engine);
+    } else if (order.run() > ledger.phase().nextRun()) {
+      inbox.reserve(order.run());
+      released.forEach(held -> leases.endNow(held, wereDelivered));
+    } else {
+      released.forEach(held -> leases.renew(held, millis));
+    }
   }
 
   /** The leases that stand, each with its index. The indexes of the others are added to a list. */

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import java.util.Collection;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
@@ -57,6 +58,9 @@ public final class Leases {
 
   /** The end of a lease in one of the batches of {@link Drains}, which never runs out. */
   private static final long IN_BATCH = COMPLETED - 1;
+
+  /** The end of a released lease whose {@link Edit.Release} waits for its run. */
+  private static final long FILED = IN_BATCH - 1;
 
   private static final long RELEASED = 0;
 
@@ -230,7 +234,7 @@ public final class Leases {
             || term.token == PAUSE
             || term.token == UNDECIDED
             || term.endMillis <= asOfMillis
-            || term.endMillis >= IN_BATCH
+            || term.endMillis >= FILED
         ? null
         : term;
   }
@@ -241,6 +245,26 @@ public final class Leases {
       begun.add(new Begun(moveEnd(held, endAfter(millis)), context.clockMillis));
     } else {
       moveEnd(held, millis == Request.Renew.UNDELIVERED ? UNDELIVERED : RELEASED);
+    }
+  }
+
+  /** Ends leases for their workers. The tuples stay aside until the result enters its run. */
+  Edit.Release file(Collection<Held> released, boolean wereDelivered) {
+    released.forEach(held -> moveEnd(held, FILED));
+    return new Edit.Release(
+        released.stream().map(it -> new Edit.Leased(it.spot, it.row)).toList(), wereDelivered);
+  }
+
+  /** Its tuples return as soon as leases are next expired. */
+  void release(Edit.Release filed) {
+    for (Edit.Leased tuple : filed.tuples()) {
+      Spot spot = tuple.spot();
+      byte[] term =
+          context.store.get(Trees.leased(spot.type()), spot.high(), spot.low(), tuple.row());
+      if (term != null) {
+        long endMillis = filed.wereDelivered() ? RELEASED : UNDELIVERED;
+        store(spot, tuple.row(), TERMS.decode(term).token, endMillis);
+      }
     }
   }
 
@@ -497,7 +521,7 @@ public final class Leases {
   }
 
   private void index(Held held) {
-    if (held.term.endMillis < IN_BATCH) {
+    if (held.term.endMillis < FILED) {
       byEnd.add(held);
     }
     if (byEnd.size() > FEWEST_INDEXED && byEnd.size() > rowCount() / LEASES_PER_INDEXED) {

@@ -46,7 +46,14 @@ public final class PausedTriggers {
 
   /** Sets the time up to which timers are due. */
   public void open(long millis) {
+    if (millis < timerMillis && holdsOne()) {
+      searchAnew();
+    }
     timerMillis = millis;
+  }
+
+  public boolean holdsOne() {
+    return witness != null;
   }
 
   /** Until a search has ended, it must be assumed that there is one. */

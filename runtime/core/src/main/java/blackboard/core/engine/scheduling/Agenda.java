@@ -1,5 +1,7 @@
 package blackboard.core.engine.scheduling;
 
+import java.util.List;
+import java.util.ArrayList;
 import blackboard.core.engine.tuples.Context;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
@@ -34,6 +36,7 @@ public final class Agenda {
   private final long[] readyByRule;
   private int openStage = -1;
   private long timerMillis;
+  private long latestDueMillis;
 
   /** The test says whether a task still stands for a tuple as that is now. */
   public Agenda(Context context, int ruleCount, Predicate<Task> isCurrent, TaskMemory memory) {
@@ -59,6 +62,7 @@ public final class Agenda {
   /** A task in a lane is always made ready. If it is not enabled, {@link #postpone} follows. */
   public void add(Task task) {
     memory.release(task);
+    noteIfDue(task);
     if (task.lane() != null || isEnabled(task)) {
       readyByRule[task.rule.index()]++;
       boolean inTurn = task.priority == 0 && (plain.isEmpty() || plain.getLast().age <= task.age);
@@ -94,12 +98,24 @@ public final class Agenda {
   /** Takes up a task whose time or stage has come. A timer joins its lane only in its turn. */
   private void enable(Task task, long millis) {
     task.enabledMillis = Math.max(task.enabledMillis, millis);
+    noteIfDue(task);
     if (task.isTimer() && task.priority == 0 && isEnabled(task)) {
       readyByRule[task.rule.index()]++;
       due.add(task);
     } else {
       add(task);
     }
+  }
+
+  private void noteIfDue(Task task) {
+    if (task.dueMillis > latestDueMillis && task.dueMillis <= timerMillis) {
+      latestDueMillis = task.dueMillis;
+    }
+  }
+
+  /** No timer that has been taken for due has a later time. */
+  public long latestDueMillis() {
+    return latestDueMillis;
   }
 
   /** Keeps a task for its time or its stage, and lets those behind it go. */
@@ -184,12 +200,30 @@ public final class Agenda {
         postpone(task);
       }
     }
+    if (latestDueMillis > millis) {
+      takeBackTimers();
+    }
     while (timers.size() > 0 && timers.firstDueMillis() <= millis) {
       Task timer = timers.removeFirstDue();
       enable(timer, timer.dueMillis);
     }
     while (!laterStages.isEmpty() && laterStages.firstKey() <= stage) {
       laterStages.pollFirstEntry().getValue().forEach(task -> enable(task, context.clockMillis));
+    }
+  }
+
+  /** Those that wait for a stage are judged again when it opens. */
+  private void takeBackTimers() {
+    latestDueMillis = timerMillis;
+    List<Task> early = new ArrayList<>();
+    Predicate<Task> isEarly = task -> task.dueMillis > timerMillis;
+    for (Queue<Task> ready : List.of(plain, ranked, due)) {
+      ready.stream().filter(isEarly).forEach(early::add);
+      ready.removeIf(isEarly);
+    }
+    for (Task task : early) {
+      readyByRule[task.rule.index()]--;
+      postpone(task);
     }
   }
 

@@ -1,5 +1,6 @@
 package blackboard.core.engine.scheduling;
 
+import java.util.function.Predicate;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -58,6 +59,12 @@ final class DueTimers extends AbstractQueue<Task> {
   @Override
   public @Nullable Task peek() {
     return settled.isEmpty() ? open.peek() : settled.peek();
+  }
+
+  @Override
+  public boolean removeIf(Predicate<? super Task> unwanted) {
+    boolean wasSettled = settled.removeIf(unwanted);
+    return open.removeIf(unwanted) || wasSettled;
   }
 
   @Override
