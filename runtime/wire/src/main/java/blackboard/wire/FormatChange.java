@@ -20,6 +20,10 @@ public enum FormatChange {
   BUNDLED_RULES(7),
   /** A later tier asks when its run began, and files a release under its run. */
   RUN_TIMES(7),
+  /** Outputs that were on their way at an accepted loss wait behind the first run's writes. */
+  OUTPUTS_AFTER_LOSS(7),
+  /** The map remembers which data folder each member was admitted with. */
+  ADMITTED_FOLDER(7),
   ;
 
   private final int level;

@@ -100,6 +100,59 @@ class EmptiedDisksTest {
     assertThat(eras(script)).containsOnly(0L);
   }
 
+  /** It hears of its admission only after it has been given replicas. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewcomerThatMissedItsAdmissionIsNotTakenForEmptied(boolean losesPower) {
+    Script script = new Script(2, 1, new TreeSum(false));
+    SimNode newcomer = admitUnawares(script);
+    script.await(script.clients.create("later", new TreeSum(false), 3, false));
+    var space = script.await(script.clients.operator().space("later"));
+    script.await(space.write(new Note(7, new long[1])));
+    if (losesPower) {
+      newcomer.cutPower();
+    } else {
+      newcomer.kill();
+    }
+    script.cluster.node(2).kill();
+    newcomer.start();
+    script.runFor(5 * SECONDS);
+
+    restartOn(EMPTY, script, 2);
+    script.rest();
+    assertThat(script.await(space.readAll(Match.of(Note.class)))).hasSize(1);
+    assertThat(eras(script)).containsOnly(0L);
+  }
+
+  @Test
+  void butItIsIfAnotherFolderHasRunInItsPlace() {
+    Script script = unaudited(2);
+    SimNode newcomer = admitUnawares(script);
+    newcomer.isAudited = false;
+    SimDisk.Folder applicant = restartOn(EMPTY, script, 3);
+    script.runFor(15 * SECONDS);
+    script.cluster.node(2).kill();
+    write(script, 0, 10);
+    script.cluster.node(1).kill();
+    restartOn(applicant, script, 3);
+    restartOn(EMPTY, script, 1);
+    script.cluster.node(2).start();
+    script.runFor(30 * SECONDS);
+    assertThat(script.health().groups())
+        .allMatch(it -> it.problem().contains("nodes 1, 3 restarted on empty or damaged disks"));
+  }
+
+  /** Adds a third node, and pauses it once the control group has admitted it. */
+  private static SimNode admitUnawares(Script script) {
+    SimNode newcomer = script.cluster.add();
+    while (script.cluster.map().orElseThrow().member(3).isEmpty()) {
+      script.runFor(MILLIS / 100);
+    }
+    newcomer.process().pause();
+    assertThat(newcomer.hasServed()).isFalse();
+    return newcomer;
+  }
+
   /** Nobody can tell that they did not elect a leader and commit, unseen by the control group. */
   @Test
   void aNewGroupWaitsIfMostOfItsFoundersReturnEmpty() {

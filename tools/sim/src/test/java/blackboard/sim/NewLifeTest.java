@@ -1,5 +1,9 @@
 package blackboard.sim;
 
+import blackboard.client.Match;
+import java.util.HashSet;
+import java.util.Set;
+import blackboard.client.Step;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -212,6 +216,69 @@ class NewLifeTest {
 
     assertThat(script.readAll(Receipt.class))
         .containsExactly(new Receipt(2, isDecided ? 100 : 101));
+  }
+
+  /** A round's release follows the output on its channel, and must land before the waiting write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutputOnItsWayStaysAWriteAndFollowsEarlierOnes(boolean releaseFollows) {
+    Program passing =
+        rules -> {
+          rules.inRuns();
+          var keys = rules.ranged(3);
+          rules.bag(Transfer.class, keys, Transfer::id);
+          rules.bag(Posting.class, keys, Posting::key).merge((_, later) -> later);
+          rules
+              .rule("add", rules.bag(Notice.class, keys, Notice::key))
+              .with(rules.table(Receipt.class, keys, Receipt::key).slot(_ -> 2L))
+              .fire((_, row, _) -> row.set(new Receipt(2, 1)));
+        };
+    Set<Integer> unheard = new HashSet<>();
+    script =
+        new Script(
+            3,
+            1,
+            passing,
+            Limits.forHeap(1L << 30),
+            (_, real) ->
+                PlantedBugsTest.replace(
+                    Machine.class,
+                    real,
+                    "receive",
+                    post -> {
+                      Message message = Outgoing.MAIL.decode((byte[]) post[1]).message();
+                      Group from = (Group) post[0];
+                      if (!(message instanceof Message.Data && unheard.contains(from.partition()))) {
+                        real.receive(from, (byte[]) post[1]);
+                      }
+                    }));
+    int id = script.await(script.clients.create("traced", passing, 3, true)).id();
+    var space = script.await(script.clients.operator().space("traced")).within(LONG);
+    script.await(space.write(new Transfer(1, 0, 0)));
+    var job = script.await(space.lease(Match.of(Transfer.class), 1, LONG, LONG)).getFirst();
+    script.await(space.await(LONG));
+    if (releaseFollows) {
+      unheard.add(2);
+      script.await(space.write(new Notice(1, 0)));
+      script.runFor(200 * MILLIS);
+    }
+    script.await(space.write(new Posting(2, 1)));
+    unheard.add(1);
+    var completed = space.complete(job.lease(), List.of(new Posting(2, 2)));
+    script.runFor(200 * MILLIS);
+    unheard.remove(2);
+    script.runFor(SECONDS);
+    suspect(new Group(id, 2));
+    script.runFor(3 * SECONDS);
+    unheard.clear();
+    script.await(completed);
+    assertThat(script.await(space.await(LONG)).finished()).isTrue();
+
+    assertThat(script.await(space.readAll(Match.of(Posting.class))))
+        .containsExactly(new Posting(2, 2));
+    assertThat(script.await(space.trace()).get(2))
+        .filteredOn(it -> it instanceof Step.Wrote wrote && wrote.tuple().type().equals("Posting"))
+        .hasSize(2);
   }
 
   @ParameterizedTest

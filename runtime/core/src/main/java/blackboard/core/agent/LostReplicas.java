@@ -53,8 +53,11 @@ final class LostReplicas {
     }
     boolean isCurrent =
         map.member(node).filter(it -> boots.contains(it.profile().boot())).isPresent();
-    // No earlier folder can have run as a node that this very map admits with this one.
-    if (!isCurrent || map.version() != Math.max(1, map.roll().since(node))) {
+    // No earlier folder can have run as a node that was admitted with this one.
+    boolean isFirstFolder =
+        map.version() == Math.max(1, map.roll().since(node))
+            || boots.contains(map.roll().admittedBoot(node));
+    if (!isCurrent || !isFirstFolder) {
       map.forEachGroup((group, at) -> {
         if (at.holds(node) && !storage.holds(group)) {
           boolean beganHere =

@@ -52,6 +52,9 @@ public final class Chunk {
 
   public final Header header;
 
+  /** Whether its tuples are a client's, even if it is of an earlier life and has lost that mark. */
+  public final boolean isFromClient;
+
   /** Can be read once. */
   final Input parcels;
 
@@ -63,6 +66,7 @@ public final class Chunk {
   Chunk(byte[] bytes, long firstVersion) {
     parcels = new Input(bytes);
     Header sent = HEADERS.read(parcels);
+    isFromClient = sent.isWritten();
     header =
         sent.version >= firstVersion
             ? sent

@@ -373,7 +373,7 @@ public final class Receivers {
     }
     if (!doorstep.keeps(receiver.from, arrival.sequence, chunk)) {
       context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
-      if (chunk.header.isWritten()) {
+      if (chunk.isFromClient) {
         chunk.readParcels(parcel -> engine.emitWritten(parcel, context.partition));
       } else if (beforeTasks) {
         chunk.readParcels(engine::add);

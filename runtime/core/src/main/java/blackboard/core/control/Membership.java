@@ -1,5 +1,7 @@
 package blackboard.core.control;
 
+import blackboard.wire.FormatChange;
+import blackboard.core.log.BootIds;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply.Why;
@@ -155,7 +157,10 @@ final class Membership {
     if (!member.equals(old)) {
       draft.edit(new MapDelta.PutMember(member));
       if (old == null) {
-        draft.edit(new MapDelta.Admit(new Roll.Admission(id, draft.version())));
+        long boot = map.level().has(FormatChange.ADMITTED_FOLDER) ? join.profile().boot() : 0;
+        draft.edit(new MapDelta.Admit(new Roll.Admission(id, draft.version(), boot)));
+      } else if (outdatesAdmission(join, old, map.roll().admittedBoot(id))) {
+        draft.edit(new MapDelta.Admit(new Roll.Admission(id, map.roll().since(id))));
       }
       if (old == null || isDead(id)) {
         steadyAtBeat = beats + BEATS_TO_STEADY;
@@ -164,6 +169,14 @@ final class Membership {
     downSinceBeat.remove(id);
     heard(id);
     return id;
+  }
+
+  /** Only a folder that has not heard of its admission keeps that under a new boot id. */
+  private static boolean outdatesAdmission(ControlRequest.Join join, Member old, long admitted) {
+    long boot = join.profile().boot();
+    return admitted != 0
+        && boot != old.profile().boot()
+        && (join.cluster() != 0 || !BootIds.areRelated(admitted, boot));
   }
 
   private static int freeSlot(ClusterMap map) {

@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -20,8 +21,17 @@ public record Roll(
     SpentVersions spent) {
   public static final Roll EMPTY = new Roll(0, List.of(), List.of(), List.of(), SpentVersions.NONE);
 
-  /** See {@link Incarnation}. */
-  public record Admission(int node, long since) {}
+  /**
+   * See {@link Incarnation}.
+   *
+   * @param boot the boot id with which it was admitted, or 0 once another data folder may have been
+   *     the member
+   */
+  public record Admission(int node, long since, @Since(7) long boot) {
+    public Admission(int node, long since) {
+      this(node, since, 0);
+    }
+  }
 
   /**
    * An operator's word that an incarnation is gone for good.
@@ -50,6 +60,15 @@ public record Roll(
     return 0;
   }
 
+  /** See {@link Admission#boot}. */
+  public long admittedBoot(int node) {
+    return admissions.stream()
+        .filter(it -> it.node() == node)
+        .mapToLong(Admission::boot)
+        .findFirst()
+        .orElse(0);
+  }
+
   public Optional<Removal> removal(int node, long since) {
     return removals.stream().filter(it -> it.node() == node && it.since() == since).findFirst();
   }
@@ -75,7 +94,7 @@ public record Roll(
       case MapDelta.Admit(Admission admission) ->
           new Roll(
               Math.max(lastNode, admission.node()),
-              with(admissions, admission),
+              with(without(admissions, it -> it.node() == admission.node()), admission),
               removals,
               remains,
               spent);
