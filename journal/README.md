@@ -56,6 +56,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Moving a served space to tiers](gaining-tiers.md)
 - [Paced runs](paced-runs.md)
 - [The order of writes](the-order-of-writes.md)
+- [A run has one time](a-run-has-one-time.md)
 
 ## Replication and failover
 
