@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.time.Instant;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;

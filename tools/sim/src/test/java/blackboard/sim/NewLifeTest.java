@@ -1,17 +1,15 @@
 package blackboard.sim;
 
-import blackboard.client.Match;
-import java.util.HashSet;
-import java.util.Set;
-import blackboard.client.Step;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.Step;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
@@ -23,8 +21,10 @@ import blackboard.wire.Group;
 import blackboard.wire.control.NodeRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -218,7 +218,9 @@ class NewLifeTest {
         .containsExactly(new Receipt(2, isDecided ? 100 : 101));
   }
 
-  /** A round's release follows the output on its channel, and must land before the waiting write. */
+  /**
+   * A round's release follows the output on its channel, and must land before the waiting write.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOutputOnItsWayStaysAWriteAndFollowsEarlierOnes(boolean releaseFollows) {
@@ -248,7 +250,8 @@ class NewLifeTest {
                     post -> {
                       Message message = Outgoing.MAIL.decode((byte[]) post[1]).message();
                       Group from = (Group) post[0];
-                      if (!(message instanceof Message.Data && unheard.contains(from.partition()))) {
+                      if (!(message instanceof Message.Data
+                          && unheard.contains(from.partition()))) {
                         real.receive(from, (byte[]) post[1]);
                       }
                     }));

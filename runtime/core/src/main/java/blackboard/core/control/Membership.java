@@ -1,8 +1,8 @@
 package blackboard.core.control;
 
-import blackboard.wire.FormatChange;
-import blackboard.core.log.BootIds;
 import blackboard.core.limits.Tuning;
+import blackboard.core.log.BootIds;
+import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;

@@ -419,7 +419,9 @@ public final class Engine {
    * wait, which costs no memory.
    */
   private boolean mayRunTasks() {
-    return mayStartTasks && !hasTimerInDoubt() && !(matcher.isRebuilding() ? isRebuildStalled() : waitsForRounds());
+    return mayStartTasks
+        && !hasTimerInDoubt()
+        && !(matcher.isRebuilding() ? isRebuildStalled() : waitsForRounds());
   }
 
   private boolean isRebuildStalled() {

@@ -1,6 +1,5 @@
 package blackboard.core.ledger;
 
-import blackboard.wire.FormatChange;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -11,6 +10,7 @@ import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.TierCrossing;
+import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.SkippedVersions;
 import blackboard.wire.space.PartitionTable;
@@ -187,7 +187,9 @@ public final class Ledger {
     return enteredMillis > admittedMillis;
   }
 
-  /** Settles the present run's time. It is stored at once, so that no later leader finds another. */
+  /**
+   * Settles the present run's time. It is stored at once, so that no later leader finds another.
+   */
   public void setRunTime(long millis) {
     admittedMillis = Math.clamp(millis, admittedMillis, enteredMillis);
     enteredMillis = 0;

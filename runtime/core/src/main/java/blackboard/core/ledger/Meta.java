@@ -1,11 +1,11 @@
 package blackboard.core.ledger;
 
-import blackboard.wire.codec.Since;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Balance;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 
 /**
  * The one row of a partition that every entry rewrites.
@@ -43,7 +43,8 @@ public record Meta(
   public static Meta of(Store store, long firstVersion) {
     byte[] bytes = store.get(Trees.META, 0, 0, 0);
     return bytes == null
-        ? new Meta(new Place(Phase.first(firstVersion)), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO, 0)
+        ? new Meta(
+            new Place(Phase.first(firstVersion)), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO, 0)
         : CODEC.decode(bytes);
   }
 

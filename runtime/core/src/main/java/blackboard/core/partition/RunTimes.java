@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Gives a run one time in all tiers: that at which the coordinator began it. A later tier enters
  * the run some time afterwards, and asks only if a timer or a lease may have ended in between.
  *
- * <p>The answer is the time of asking less the run's age at the answer, so a slow message only makes
- * it early. journal/a-run-has-one-time.md has the reasons.
+ * <p>The answer is the time of asking less the run's age at the answer, so a slow message only
+ * makes it early. journal/a-run-has-one-time.md has the reasons.
  */
 final class RunTimes {
   private static final long ASK_AGAIN_MILLIS = 200;

@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.codec.Since;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
@@ -11,6 +10,7 @@ import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.TraceEvent;

@@ -1,8 +1,5 @@
 package blackboard.core.verbs;
 
-import java.util.Set;
-import blackboard.wire.FormatChange;
-import java.util.Collection;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
@@ -12,15 +9,18 @@ import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Completes, renews and ends leases. */
@@ -37,8 +37,7 @@ record LeaseVerbs(
     boolean mayTakeBatches = engine.schema().inRuns();
     leases.expire(
         engine.schema(),
-        engine.schema().inRuns() ? ledger.admittedMillis()
-            : Long.MAX_VALUE,
+        engine.schema().inRuns() ? ledger.admittedMillis() : Long.MAX_VALUE,
         mayTakeBatches,
         held -> editor.returned(engine, held.spot(), held.row()));
   }

@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import java.util.Collection;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
@@ -19,6 +18,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;

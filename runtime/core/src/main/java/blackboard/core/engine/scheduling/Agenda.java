@@ -1,9 +1,9 @@
 package blackboard.core.engine.scheduling;
 
-import java.util.List;
-import java.util.ArrayList;
 import blackboard.core.engine.tuples.Context;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;

@@ -1,11 +1,11 @@
 package blackboard.core.engine.scheduling;
 
-import java.util.function.Predicate;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
