@@ -8,6 +8,8 @@ package blackboard.wire;
 public enum FormatChange {
   /** A refusal carries a code beside its text. */
   REFUSAL_CODES(7),
+  /** A source's mark lists the records that it stands for. */
+  LISTED_MARKS(7),
   /** A program may refuse clients' writes of some tuples. */
   REFUSED_WRITES(7),
   /** A retried tuple has a mark, of which its task can learn. */

@@ -260,14 +260,10 @@ class RepeatsAfterRestoreTest {
     assertThat(next.tuples()).isNotEmpty().filteredOn(open::contains).hasSize(done == 0 ? 2 : 0);
   }
 
-  /** Expected to fail: a backup lacks the program that placed the saved part. */
-  @Test
-  void knownIssueASourceCannotFinishABatchFromBeforeADeploy() {
-    finishABatchInACopy(false);
-    assertThatThrownBy(() -> finishABatchInACopy(true)).hasMessageContaining("no longer keeps");
-  }
-
-  private void finishABatchInACopy(boolean deploys) {
+  /** A backup lacks the program that placed the saved part. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 2", "true, 3"})
+  void aSourceFinishesABatchThatWasSavedInPart(boolean deploys, int partitions) {
     script = new Script(6, 2, new Book(false));
     Appender first = script.await(Appender.open(script.space, "log"));
     List<Integer> away = script.placement(script.partition(1)).replicas();
@@ -278,7 +274,7 @@ class RepeatsAfterRestoreTest {
     assertThat(script.await(script.space.count(ANY))).isStrictlyBetween(0L, 30L);
 
     AsyncSpace original = deploys ? script.deploy(new AnnotatedBook()) : script.space;
-    AsyncSpace copy = restore(backUp(original), 2);
+    AsyncSpace copy = restore(backUp(restore(backUp(original), 2)), partitions);
     Appender successor = script.await(Appender.open(copy, "log"));
     script.await(append(successor, successor.savedBelow(), 30, 30));
     assertThat(script.await(copy.readAll(ANY))).containsExactlyInAnyOrderElementsOf(entries(0, 30));

@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.FormatLevel;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
@@ -81,8 +82,25 @@ class StreamsTest {
   }
 
   @Test
-  void aDeployThatMovesKeysInTheMiddleOfABatchLosesAndDoublesNothing() {
+  void aRecordThatWasLeftOutStaysOutAfterADeploy() {
     Script script = new Script(3, 2, new Ledger(0, false));
+    Appender.Batch batch = script.await(Appender.open(script.space, "log")).batch(0, 0);
+    batch.leaveOut(0);
+    batch.add(2, _ -> new Entry(0, 2));
+    script.await(batch.save());
+    var got =
+        new ArrayList<>(script.await(script.space.take(Match.of(Entry.class), 9, Duration.ZERO)));
+    AsyncSpace moved = script.deploy(new Ledger(1, false));
+
+    script.await(append(script.await(Appender.open(moved, "log")), 0, 4, entries(0, 4)));
+    got.addAll(script.readAll(Entry.class));
+    assertThat(got).containsExactlyInAnyOrderElementsOf(entries(1, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aDeployThatMovesKeysInTheMiddleOfABatchLosesAndDoublesNothing(int level) {
+    Script script = new Script(3, 2, new Ledger(0, false), new FormatLevel(level));
     Appender old = appendHalf(script);
     var got =
         new ArrayList<>(script.await(script.space.take(Match.of(Entry.class), 9, Duration.ZERO)));

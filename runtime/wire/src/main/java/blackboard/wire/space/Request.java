@@ -58,6 +58,7 @@ public sealed interface Request {
    * @param program that revision's, which has placed the tuples
    * @param savedBelow as in {@link SourceProgress}
    * @param positions each tuple's place in the source, rising
+   * @param leftOut the places of the batch's bad records, whichever partition they were for
    */
   @Since(5)
   record Append(
@@ -67,7 +68,8 @@ public sealed interface Request {
       String program,
       long savedBelow,
       @Packed long[] positions,
-      List<Tuple> tuples)
+      List<Tuple> tuples,
+      @Since(7) @Packed long[] leftOut)
       implements Change {
     @Override
     public int lastRevision() {
