@@ -411,7 +411,7 @@ paths:
         - $ref: "#/components/parameters/feed"
       responses:
         "200":
-          description: The offset before which the feed's rows are saved, if the space knows the feed.
+          description: The offset that was given. The feed has come at least so far.
           content:
             application/json:
               schema: { type: object, properties: { offset: { $ref: "#/components/schemas/Whole" } } }
@@ -522,7 +522,7 @@ components:
     feed:
       name: feed
       in: query
-      description: Where a Kafka reader's request ends. With -again, its rows are not saved if that offset has been reached before. It ends with the ids of the cluster and the space, and any other space answers 503.
+      description: Where a Kafka reader's request ends. Its rows are not saved if that offset has been reached before, and the reply waits for their run. A repeat says -again. It ends with the ids of the cluster and the space, and any other space answers 503.
       schema: { type: string, pattern: "^[0-9a-f]{1,16}-[0-9]{1,18}(-again)?-in-.+$" }
     sent_at:
       name: sent_at

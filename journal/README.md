@@ -149,6 +149,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Following a topic without going back](following-a-topic.md)
 - [Callers that have left](callers-that-have-left.md)
 - [A reader of Kafka goes on only in the same log](the-same-log.md)
+- [No single broker is believed](a-census-of-brokers.md)
+- [A Kafka request of Meridian's is one task](a-kafka-request-is-one-task.md)
 - [Checks at every door](checks-at-every-door.md)
 
 ## Meridian's index and maps

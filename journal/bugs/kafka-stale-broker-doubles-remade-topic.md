@@ -6,4 +6,4 @@
 - **Fix.** [The same log](../the-same-log.md): after each fetch, the leader must still have the last record that was read.
 - **Cost.** See the design.
 - **Test.** `tools/kafka/run.py --mishaps stale_broker`, with two brokers.
-- **Open.** A new group has no last record, so it can store its first batch under the old topic's id, and again after the reset that it asks for: `tools/known-issues/lagging-broker-doubles-first-batch.py`.
+- **Left open.** A new group has no last record, so it could [store its first batch under the old topic's id](lagging-broker-doubles-first-batch.md).

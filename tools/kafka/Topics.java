@@ -73,12 +73,14 @@ public class Topics {
             System.out.println(sum);
           }
         }
-        case "create-on" ->
-            admin.createTopics(List.of(new NewTopic(name, Map.of(0, List.of(number))))).all().get();
-        case "committed" -> System.out.println(committed(admin, name));
-        case "await-brokers" -> {
-          while (admin.describeCluster().nodes().get().size() < number) Thread.sleep(100);
+        case "create-on" -> {
+          var replicas = words.stream().map(Integer::valueOf).toList();
+          Map<Integer, List<Integer>> places = new HashMap<>();
+          for (int partition = 0; partition < number; partition++) places.put(partition, replicas);
+          admin.createTopics(List.of(new NewTopic(name, places))).all().get();
         }
+        case "committed" -> System.out.println(committed(admin, name));
+        case "count-brokers" -> System.out.println(admin.describeCluster().nodes().get().size());
         case "delete" -> admin.deleteTopics(List.of(name)).all().get();
         case "empty" -> admin.deleteRecords(all).all().get();
         case "grow" ->

@@ -336,24 +336,24 @@ def no_connection(rig: Rig) -> None:
         )
 
 
-def lost_progress(rig: Rig) -> None:
-    orders = Orders(rig, "sink")
+def lost_progress(rig: Rig, name: str = "sink") -> None:
+    orders, progress = Orders(rig, name), f"{name}.progress"
 
     def write() -> None:
         orders.blackboard("write", "Order", '{"key":1,"number":1}')
 
     def await_sent(count: int) -> None:
-        require(len(list(rig.dump("sink", count))) == count, "records were lost or doubled")
+        require(len(list(rig.dump(name, count))) == count, "records were lost or doubled")
         until("the bag is empty", lambda: orders.count() == 0)
 
     write()
     writer = orders.connector("out")
     await_sent(1)
-    synced = run(*rig.topics("setting", "sink.progress", 0, "flush.messages"))
+    synced = run(*rig.topics("setting", progress, 0, "flush.messages"))
     require(synced.strip() == "1", "a power cut could take the progress back")
-    rig.admin("grow", "sink.progress", 8)
+    rig.admin("grow", progress, 8)
     writer.require_refusal("more partitions")
-    rig.admin("delete", "sink.progress")
+    rig.admin("delete", progress)
 
     write()
     writer = orders.connector("out")
@@ -362,11 +362,11 @@ def lost_progress(rig: Rig) -> None:
     write()
     writer.require_refusal("larger than")
     orders.admin("configure", 0, "max.message.bytes=100000")
-    rig.admin("delete", "sink.progress")
+    rig.admin("delete", progress)
     orders.connector("out").require_refusal("--resend")
     writer = orders.connector("out", "Order", "--resend")
     await_sent(3)
-    rig.admin("delete", "sink.progress")
+    rig.admin("delete", progress)
     writer.require_refusal("was deleted")
 
 

@@ -32,8 +32,8 @@ def expiry(rig: Rig) -> None:
     orders.read_until(121)
 
 
-def remade_topic(rig: Rig) -> None:
-    orders = Orders(rig, "remade")
+def remade_topic(rig: Rig, name: str = "remade") -> None:
+    orders = Orders(rig, name)
     orders.order(10)
     orders.read_until(10)
     orders.remake_topic()
@@ -99,9 +99,9 @@ def compaction(rig: Rig) -> None:
     reader.stop(signal.SIGTERM)
 
 
-def transactions(rig: Rig) -> None:
+def transactions(rig: Rig, name: str = "transactions") -> None:
     """Their markers and aborted records leave gaps too, which are no loss."""
-    orders = Orders(rig, "transactions")
+    orders = Orders(rig, name)
 
     def transact(keys: list[str]) -> None:
         lines = (f"{key}\t{json.dumps({'key': 1, 'number': 1})}" for key in keys)

@@ -1,5 +1,6 @@
 """Losses that a reader's bookmark alone cannot judge, since it was lost too or outran a backup."""
 
+import json
 import os
 import signal
 from collections.abc import Callable
@@ -124,3 +125,48 @@ def restored_skip(rig: Rig) -> None:
     orders = BackedUp(rig, "overshot")
     orders.restore()
     require(orders.go_on(15, 15).said("skipping offsets 10 to 14"), "it skipped without a word")
+
+
+def restored_twice(rig: Rig) -> None:
+    """A restored space is backed up before its `kafka out` starts, and then uses the number of the
+    open batch for another tuple. That batch was never sent."""
+    orders = Orders(rig, "handed-down")
+
+    def write(number: int) -> None:
+        orders.blackboard("write", "Order", f'{{"key":1,"number":{number}}}')
+
+    def back_up(name: str) -> None:
+        orders.blackboard("backup", orders.folder / name)
+
+    def restore(name: str) -> None:
+        orders.blackboard("drop")
+        rig.blackboard("restore", orders.folder / name)
+
+    def drain(*flags: str) -> list[int]:
+        writer = orders.connector("out", "Order", *flags)
+        until("the bag is empty", lambda: writer.require_alive() or orders.count() == 0)
+        writer.stop(signal.SIGTERM)
+        return [json.loads(it[1])["number"] for it in rig.dump(orders.name, 1)]
+
+    orders.admin("configure", 0, "max.message.bytes=70")
+    write(1)
+    orders.connector("out").require_refusal("larger than")
+    orders.admin("configure", 0, "max.message.bytes=100000")
+    back_up("first")
+    restore("first")
+    back_up("second")
+    orders.blackboard("take", "Order")
+    write(2)
+    require(drain("--restored") == [2], "the first copy sent something else")
+    restore("second")
+    require(drain("--restored") == [2, 1], "a tuple that was never sent is gone")
+
+    # This space's own open batch is sent after its backup, so its copy must not send it.
+    orders.admin("configure", 0, "max.message.bytes=70")
+    write(3)
+    orders.connector("out", "Order", "--restored").require_refusal("larger than")
+    orders.admin("configure", 0, "max.message.bytes=100000")
+    back_up("third")
+    drain("--restored")
+    restore("third")
+    require(drain("--restored") == [2, 1, 3], "a batch was sent twice")

@@ -7,9 +7,10 @@ import backlog_mishaps
 import connector_mishaps
 import log_mishaps
 import loss_mishaps
+import old_brokers
 import traffic_mishaps
 from rig import Broken, Rig, require, say
-from stale_broker import stale_broker
+from stale_broker import deposed_broker, stale_broker, stale_first_batch
 
 Case = Callable[[Rig], None]
 
@@ -20,7 +21,14 @@ SIDE_BY_SIDE: list[Case] = [
     traffic_mishaps.restored_mid_request,
     traffic_mishaps.backup_mid_request,
     traffic_mishaps.restored_skipped_row,
+    traffic_mishaps.closure_outlasts_successor,
+    traffic_mishaps.successor_splits_backlog,
+    traffic_mishaps.accepted_loss,
     stale_broker,
+    stale_first_batch,
+    deposed_broker,
+    old_brokers.oldest_broker,
+    old_brokers.busy_joins,
     backlog_mishaps.large_records,
     backlog_mishaps.oversized_records,
     backlog_mishaps.oversized_tuples,
@@ -32,6 +40,7 @@ SIDE_BY_SIDE: list[Case] = [
     log_mishaps.remade_topic,
     loss_mishaps.restored_after_remade_topic,
     loss_mishaps.restored_skip,
+    loss_mishaps.restored_twice,
     log_mishaps.compaction,
     log_mishaps.transactions,
     log_mishaps.added_partition,

@@ -16,6 +16,10 @@ HERE = Path(__file__).resolve().parent
 JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Path()
 PATIENCE_SECONDS = 180
 
+# The oldest that docs/kafka.md names, for each of the two protocols of groups.
+OLDEST_BROKER = "3.9.1"
+OLDEST_WITH_NEW_PROTOCOL = "4.0.0"
+
 # The product's clients use this listener, so that every run shows --kafka-config at work.
 LOGIN = 'org.apache.kafka.common.security.plain.PlainLoginModule required username="test"'
 OAUTH_LOGIN = (
@@ -145,12 +149,18 @@ class Rig:
         self.processes.append(process)
         return process
 
-    def start_broker(self, more_settings: str = "") -> None:
+    def find_jars(self, *flags: str) -> str:
         jars = self.folder / "jars"
         goal = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath"
-        run("mvn", "-B", "-q", "-f", HERE / "pom.xml", goal, f"-Dmdep.outputFile={jars}")
-        self.java = [JDK / "java", "-Xmx1g", "-cp", f"{jars.read_text()}:{self.folder}"]
-        self.java += ["-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
+        run("mvn", "-B", "-q", "-f", HERE / "pom.xml", goal, f"-Dmdep.outputFile={jars}", *flags)
+        return jars.read_text()
+
+    def start_broker(self, more_settings: str = "", version: str = "") -> None:
+        """With no version, it is that of the product's client."""
+        java = [JDK / "java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp"]
+        jars = self.find_jars()
+        self.java = [*java, f"{jars}:{self.folder}"]
+        self.brokers_java = [*java, self.find_jars(f"-Dkafka.version={version}") if version else jars]
         plain, sasl, control = (f"127.0.0.1:{port}" for port in self.ports)
         settings = self.folder / "broker.properties"
         settings.write_text(
@@ -181,13 +191,13 @@ class Rig:
             """
         )
         self.broker = self.spawn_broker(settings)
-        run(JDK / "javac", "-cp", jars.read_text(), "-d", self.folder, HERE / "Topics.java")
+        run(JDK / "javac", "-cp", jars, "-d", self.folder, HERE / "Topics.java")
         self.await_broker()
 
     def spawn_broker(self, settings: Path) -> Process:
         identity = "YmxhY2tib2FyZC10ZXN0cw"
-        run(*self.java, "kafka.tools.StorageTool", "format", "-t", identity, "-c", settings)
-        return self.spawn(settings.stem, *self.java, "kafka.Kafka", settings)
+        run(*self.brokers_java, "kafka.tools.StorageTool", "format", "-t", identity, "-c", settings)
+        return self.spawn(settings.stem, *self.brokers_java, "kafka.Kafka", settings)
 
     @contextlib.contextmanager
     def apart(self, name: str) -> Iterator["Rig"]:

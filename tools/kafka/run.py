@@ -87,11 +87,14 @@ def check(rig: Rig, options: argparse.Namespace) -> None:
         rig.start_cluster(*((1, 1000) if options.quick else (3, 3000)))
         return together(*(lambda it=it: FLOWS[it](rig) for it in options.flows.split(",")))
 
+    def start_broker() -> None:
+        rig.start_broker(version=options.broker)
+
     if options.mishaps:
-        together(lambda: rig.start_cluster(1, 1000), rig.start_broker)
+        together(lambda: rig.start_cluster(1, 1000), start_broker)
         check_mishaps(rig, options.mishaps)
         return
-    flows, _ = together(start_flows, rig.start_broker)
+    flows, _ = together(start_flows, start_broker)
     together(*(lambda it=it: it.connect(1 if options.quick else 2) for it in flows))
     if options.quick:
         together(*(lambda it=it: it.feed(30 * RECORDS_PER_TICK) for it in flows))
@@ -106,6 +109,7 @@ def main() -> int:
     add("--bin", type=Path, default=HERE.parent.parent, help="the launchers' folder")
     add("--quick", action="store_true", help="a few records and no faults, as ./test runs it")
     add("--mishaps", nargs="?", const="all", help="these cases of mishaps.py, with commas, or all")
+    add("--broker", default="", help="a version of Kafka; default: that of the client")
     add("--flows", default=",".join(FLOWS), help="default: %(default)s")
     add("--faults", help="some of those that a run prints, with commas; default: all")
     add("--rounds", type=int, default=1, help="how often each fault comes")

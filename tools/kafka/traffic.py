@@ -9,6 +9,7 @@ import urllib.request
 from collections.abc import Callable
 from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
 from rig import Process, Rig, free_ports, require, run, say, until
@@ -31,6 +32,7 @@ class Relay(ThreadingHTTPServer):
         self.posted: set[str] = set()
         self.last_target = ""
         self.after_next: list[Callable[[], None]] = []
+        self.after_each: Callable[[], None] = lambda: None
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, *_: Any) -> None:
@@ -63,6 +65,8 @@ class Forwarding(BaseHTTPRequestHandler):
             text = text.replace(b'"takes_feed":true', b'"takes_feed":false')
         while body and self.server.after_next:
             self.server.after_next.pop()()
+        if body:
+            self.server.after_each()
         self.send_response_only(reply.status)
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()
@@ -77,14 +81,17 @@ class Traffic:
         self.seen_run = 0
         self.bad: dict[str, str] = {}
         self.count = 0
-        graph = rig.folder / "ring.gr"
-        graph.write_text("".join(f"a {v} {v % EDGES + 1} 1\n" for v in range(1, EDGES + 1)))
         self.meridian = rig.home / "meridian"
-        run(self.meridian, "load", "--cluster", rig.cluster, graph, "--partitions", 4)
+        run(self.meridian, "load", "--cluster", rig.cluster, self.write_map(), "--partitions", 4)
         (port,) = free_ports(1)
         self.url = f"http://127.0.0.1:{port}"
         serve = ["serve", "--cluster", rig.cluster, "--port", port, "--warm-up", 0]
         self.service = rig.spawn("service", self.meridian, *serve)
+
+    def write_map(self) -> Path:
+        graph = self.rig.folder / "ring.gr"
+        graph.write_text("".join(f"a {v} {v % EDGES + 1} 1\n" for v in range(1, EDGES + 1)))
+        return graph
 
     def connect(self, copies: int) -> None:
         self.rig.admin("create", "traffic", 4)

@@ -4,8 +4,9 @@ import json
 import re
 import signal
 import time
+from pathlib import Path
 
-from rig import Process, Rig, require, run, say, shifted_clock, until
+from rig import Broken, Process, Rig, free_ports, require, run, say, shifted_clock, until
 from traffic import HTTP, Relay, Traffic
 
 
@@ -122,11 +123,12 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
 class OwnRoads(Traffic):
     """A map in a cluster of its own, whose topics' groups have their names."""
 
-    def __init__(self, shared: Rig, name: str) -> None:
-        rig, self.node = shared.with_own_node(name, 6)
+    def __init__(self, shared: Rig, name: str, level: int = 7) -> None:
+        rig, self.node = shared.with_own_node(name, level)
         super().__init__(rig)
         self.relay = Relay(self.url)
         self.backup = rig.folder / "roads.backup"
+        until("the service answers", lambda: self.status("space_id"))
 
     def follow(self, topic: str, *flags: str) -> Process:
         words = "--url", f"http://127.0.0.1:{self.relay.server_port}", *self.rig.kafka, *flags
@@ -139,7 +141,7 @@ class OwnRoads(Traffic):
         except OSError:
             return None
 
-    def weight(self, node: int) -> int | None:
+    def weight(self, node: int) -> int | str | None:
         rows = json.load(HTTP.open(self.url + "/v1/traffic"))["rows"]
         return next((it[2] for it in rows if it[0] == node), None)
 
@@ -219,8 +221,9 @@ def restored_mid_request(shared: Rig) -> None:
 
 
 def backup_mid_request(shared: Rig) -> None:
-    """The backup has a request's row, and another feed's later one, but not the reader's place."""
-    roads = OwnRoads(shared, "unplaced")
+    """The backup has a request's row, and another feed's later one, but not the reader's place.
+    Only the rules of 0.6.0 can leave that, and the second restore is under today's."""
+    roads = OwnRoads(shared, "unplaced", 6)
     rig, topic = roads.rig, "unplaced"
     rig.admin("create", topic, 1)
     rig.produce(topic, ["2\t2,3,6"])
@@ -235,10 +238,13 @@ def backup_mid_request(shared: Rig) -> None:
     roads.back_up()
     for end in 3, 4:
         roads.restore()
+        if end == 4:
+            until("the rules are upgraded", lambda: "FeedMark" in rig.blackboard("spaces"))
         rig.produce(topic, [f"3\t3,4,{end}"])
         roads.read(topic, end, "--restored")
         until("the new row shows", lambda: roads.weight(3) == end)
         require(roads.weight(1) == 7, "the request that was open at the backup applied again")
+        rig.blackboard("cluster", "finalize")
     roads.close()
 
 
@@ -262,4 +268,101 @@ def restored_skipped_row(shared: Rig) -> None:
     until("the new row shows", lambda: roads.weight(4) == 6)
     require(roads.weight(2) == 6, "the restored space lacks the row that was skipped")
     require(roads.weight(1) == 7, "a row from before the skip came again")
+    roads.close()
+
+
+def closure_outlasts_successor(shared: Rig) -> None:
+    """A reader dies just after its row is saved, and an operator closes that road at once."""
+    roads = OwnRoads(shared, "closed")
+    rig, topic = roads.rig, "closed"
+    rig.admin("create", topic, 1)
+    first = roads.follow(topic)
+
+    def die_and_close() -> None:
+        first.stop()
+        HTTP.open(roads.url + "/v1/traffic", b"1,2,closed").close()
+
+    roads.relay.after_next.append(die_and_close)
+    rig.produce(topic, ["1\t1,2,6"])
+    until("the road is closed", lambda: roads.weight(1) == "closed")
+    rig.produce(topic, ["2\t2,3,6"])
+    roads.read(topic, 2)
+    require(roads.weight(2) == 6, "the successor skipped a row")
+    require(roads.weight(1) == "closed", "the successor opened the road")
+    roads.close()
+
+
+class TwoWays(OwnRoads):
+    """Way 1 has one segment, and way 2 a thousand."""
+
+    def write_map(self) -> Path:
+        def way(name: int, nodes: range) -> str:
+            refs = "".join(f'<nd ref="{it}"/>' for it in nodes)
+            return f'<way id="{name}">{refs}<tag k="highway" v="primary"/></way>'
+
+        nodes = (f'<node id="{it}" lon="{7 + it / 2000}" lat="45"/>' for it in range(1, 1003))
+        town = self.rig.folder / "town.osm"
+        ways = way(1, range(1, 3)) + way(2, range(2, 1003))
+        town.write_text(f'<osm version="0.6">{"".join(nodes)}{ways}</osm>')
+        return town
+
+
+def successor_splits_backlog(shared: Rig) -> None:
+    """A dead reader's last request blocked a way. With the next record it is too large to repeat."""
+    roads = TwoWays(shared, "halved")
+    rig, topic, others = roads.rig, "halved", "\\n2,forward,30" * 90
+    was_open: list[bool] = []
+
+    def look() -> None:
+        was_open.append(json.load(HTTP.open(roads.url + "/v1/route?from=1&to=2"))["reachable"])
+
+    rig.admin("create", topic, 1)
+    rig.produce(topic, [f"1\t1,forward,{speed}{others}" for speed in (50, 0)])
+    roads.relay.after_each = look
+    first = roads.follow(topic, "--ways")
+    roads.relay.after_next.append(first.stop)
+    until("its request is saved", lambda: was_open)
+    rig.produce(topic, [f"1\t2,forward,30{others}"])
+    roads.read(topic, 3, "--ways")
+    require(len(was_open) > 1 and not any(was_open), f"the way was open: {was_open}")
+    roads.close()
+
+
+def accepted_loss(shared: Rig) -> None:
+    """Two of three nodes are lost for good. The group goes on, and reads nothing again."""
+    roads = OwnRoads(shared, "bereft")
+    rig, topic = roads.rig, "bereft"
+
+    def join(name: int) -> Process:
+        (port,) = free_ports(1)
+        words = "--id", name, "--listen", f"127.0.0.1:{port}", "--data", rig.folder / f"node{name}"
+        return rig.spawn(f"node{name}", rig.home / "blackboard", "node", "--join", rig.cluster, *words)
+
+    def succeeds(*words: object) -> str:
+        try:
+            return rig.blackboard(*words) or "done"
+        except Broken:
+            return ""
+
+    def is_replicated() -> bool:
+        status = json.loads(succeeds("cluster", "status", "--json") or "{}")
+        return bool(status.get("healthy")) and len(status["nodes"]) == 3
+
+    others = [join(2), join(3)]
+    until("the map has three replicas", is_replicated)
+    rig.admin("create", topic, 1)
+    rig.produce(topic, ["1\t1,2,6"])
+    roads.read(topic, 1)
+    HTTP.open(roads.url + "/v1/traffic", b"1,2,7").close()
+    until("that shows", lambda: roads.weight(1) == 7)
+    for node in others:
+        node.stop()
+    until("the loss is accepted", lambda: succeeds("cluster", "remove", 2, 3, "--accept-data-loss"))
+    run(roads.meridian, "load", "--cluster", rig.cluster, "--replace", roads.write_map())
+    rig.produce(topic, ["2\t2,3,6"])
+    reader = roads.follow(topic)
+    until("the new row shows", lambda: reader.require_alive() or roads.weight(2) == 6)
+    require(reader.said("may be gone"), "it went on without a word")
+    require(roads.weight(1) != 6, "a row was read again")
+    reader.stop(signal.SIGTERM)
     roads.close()

@@ -8,6 +8,7 @@ import blackboard.node.command.CommandException;
 import blackboard.node.data.TupleJson;
 import blackboard.topics.OwnedPartition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,7 +42,7 @@ final class LaneSender {
   private final Drainer drainer;
   private final boolean mayResend;
   private final TupleJson json;
-  private final Map<Integer, Long> sent;
+  private final Map<Integer, Long> sent = new HashMap<>();
   private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
   private int openCalls;
 
@@ -59,27 +60,31 @@ final class LaneSender {
     this.drainer = drainer;
     this.mayResend = mayResend;
     json = new TupleJson(connection.space());
-    sent = progress.read(lane);
   }
 
   /** Returns once the lane is revoked, and has left nothing leased. */
   void run() {
-    if (connection.isRestored() && !sent.isEmpty()) {
-      // The numbers that it has inherited become its own.
-      commit(
-          sent.entrySet().stream().map(it -> progress.record(it.getKey(), it.getValue())).toList());
-    }
-    for (int it = lane.id.partition();
-        it < connection.space().spec().partitions();
-        it += ProgressTopic.LANES) {
-      ask(it, Runnable::run);
-    }
+    Map<String, ProgressTopic.Sent> bySpace = progress.read(lane);
+    ProgressTopic.Sent own = bySpace.get(connection.identity());
+    if (own != null) sent.putAll(own.batches());
+    else if (connection.isRestored()) takeOver(bySpace);
+    ProgressTopic.partitionsOf(lane, connection).forEach(it -> ask(it, Runnable::run));
     while (openCalls > 0) {
       List<Drainer.Batch> batches =
           nextAnswers().stream().flatMap(it -> toSend(it).stream()).toList();
       if (!batches.isEmpty()) send(batches);
       batches.forEach(this::goOnAfter);
     }
+  }
+
+  /** The numbers that it inherits become its own. */
+  private void takeOver(Map<String, ProgressTopic.Sent> bySpace) {
+    ProgressTopic.Sent start = new Takeover(connection, lane, drainer).from(bySpace);
+    var records =
+        new ArrayList<>(List.of(progress.generation(lane.id.partition(), start.generation())));
+    start.batches().forEach((partition, batch) -> records.add(progress.record(partition, batch)));
+    commit(records);
+    sent.putAll(start.batches());
   }
 
   private void goOnAfter(Drainer.Batch batch) {
@@ -136,7 +141,7 @@ final class LaneSender {
   private void requireInTurn(Drainer.Batch batch, long done) {
     if (batch.number() == done + 1 || mayResend) return;
     // If a successor has sent the batches between, it has fenced this producer, and this throws.
-    commit(List.of(progress.record(batch.partition(), done)));
+    commit(List.of(progress.blank(lane.id.partition())));
     throw new CommandException(
         "partition %d is at batch %d, but %s knows only of %d, so nobody can tell whether its %d tuples were sent. To send them, perhaps again, run this once with --resend"
             .formatted(

@@ -1,10 +1,14 @@
 package blackboard.topics;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -93,6 +97,10 @@ record Bookmark(
       this(purpose, topicId, log, resets, partitions, end, origin, List.of(), List.of(), false);
     }
 
+    boolean isFor(String wanted) {
+      return Purposes.areSame(purpose, wanted);
+    }
+
     Start with(Jump jump) {
       List<Jump> more = Stream.concat(jumps.stream(), Stream.of(jump)).toList();
       return new Start(
@@ -119,5 +127,34 @@ record Bookmark(
    * @param epoch that of the leader which wrote it
    * @param hash none if it was no record, but a transaction's marker or a gap
    */
-  record Witness(long offset, @Nullable Integer epoch, @Nullable Long hash) {}
+  record Witness(long offset, @Nullable Integer epoch, @Nullable Long hash) {
+    static Witness of(ConsumerRecord<byte[], byte[]> record) {
+      return of(
+          record.offset(),
+          record.leaderEpoch().orElse(-1),
+          record.timestamp(),
+          Utils.wrapNullable(record.key()),
+          Utils.wrapNullable(record.value()));
+    }
+
+    static Witness of(
+        long offset,
+        int epoch,
+        long timestamp,
+        @Nullable ByteBuffer key,
+        @Nullable ByteBuffer value) {
+      var parts =
+          ByteBuffer.allocate(3 * Long.BYTES)
+              .putLong(timestamp)
+              .putLong(hashOf(key))
+              .putLong(hashOf(value));
+      return new Witness(offset, epoch < 0 ? null : epoch, hashOf(parts.flip()));
+    }
+
+    private static long hashOf(@Nullable ByteBuffer bytes) {
+      var hash = new CRC32C();
+      if (bytes != null) hash.update(bytes);
+      return hash.getValue();
+    }
+  }
 }

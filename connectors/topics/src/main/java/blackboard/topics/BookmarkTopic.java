@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -13,6 +14,8 @@ import tools.jackson.core.JacksonException;
 
 /** Keeps one group's {@link Bookmark}s in the topic {@code TOPIC.readers}. */
 final class BookmarkTopic implements AutoCloseable {
+  private static final Pattern KEY = Pattern.compile("(\\d{1,9})( .*)", Pattern.DOTALL);
+
   private final StateTopic topic;
   private final String keyEnd;
   private final KafkaProducer<byte[], byte[]> producer;
@@ -34,10 +37,13 @@ final class BookmarkTopic implements AutoCloseable {
     Map<Integer, Bookmark> all = new HashMap<>();
     topic.read(
         0,
-        (partition, rest, value) -> {
-          if (!rest.equals(keyEnd)) return;
+        (key, value) -> {
+          var parts = KEY.matcher(key);
+          if (!parts.matches() || !parts.group(2).equals(keyEnd)) return;
           all.merge(
-              partition, parse(value), (a, b) -> Bookmark.BY_PROGRESS.compare(a, b) > 0 ? a : b);
+              Integer.parseInt(parts.group(1)),
+              parse(value),
+              (a, b) -> Bookmark.BY_PROGRESS.compare(a, b) > 0 ? a : b);
         });
     return all;
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +20,13 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
@@ -36,6 +35,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -70,6 +70,8 @@ public final class Brokers implements AutoCloseable {
   private final Map<String, SharedCall<Map<TopicPartition, OffsetAndMetadata>>> commits =
       new ConcurrentHashMap<>();
   private @Nullable Admin admin;
+
+  final Leaders leaders = new Leaders(() -> await(admin().describeCluster().nodes()), this::lineTo);
 
   /** What a command does with the brokers. */
   public interface Action {
@@ -133,9 +135,10 @@ public final class Brokers implements AutoCloseable {
     return new KafkaConsumer<>(loneSettings(own), new ByteArrayDeserializer(), values);
   }
 
-  MarkerProbe markerProbe() {
+  private BrokerLine lineTo(Node broker) {
     String bytes = ByteArrayDeserializer.class.getName();
-    return new MarkerProbe(
+    return new BrokerLine(
+        broker,
         new ConsumerConfig(
             loneSettings(Map.of("key.deserializer", bytes, "value.deserializer", bytes))));
   }
@@ -168,7 +171,7 @@ public final class Brokers implements AutoCloseable {
     return admin;
   }
 
-  TopicDescription description(String topic) {
+  private TopicDescription description(String topic) {
     return descriptions
         .computeIfAbsent(
             topic, _ -> new SharedCall<>(() -> description(topic, new DescribeTopicsOptions())))
@@ -180,9 +183,12 @@ public final class Brokers implements AutoCloseable {
         await(admin().describeTopics(List.of(topic), options).allTopicNames()).get(topic));
   }
 
-  public Shape describe(String topic) {
-    TopicDescription found = description(topic);
-    return new Shape(found.topicId(), found.partitions().size());
+  /**
+   * Whether a topic is another than it was, or has grown. It asks all brokers only if the first
+   * says so.
+   */
+  public boolean hasChanged(String topic, Shape was) {
+    return !find(topic).equals(Optional.of(was)) && !leaders.requireShapeOf(topic).equals(was);
   }
 
   /** Throws if the brokers list this user's rights to a topic, and writing is not among them. */
@@ -207,7 +213,8 @@ public final class Brokers implements AutoCloseable {
   /** Empty if the broker that was asked knows no such topic. */
   Optional<Shape> find(String topic) {
     try {
-      return Optional.of(describe(topic));
+      TopicDescription found = description(topic);
+      return Optional.of(new Shape(found.topicId(), found.partitions().size()));
     } catch (UnknownTopicOrPartitionException _) {
       return Optional.empty();
     }
@@ -219,13 +226,6 @@ public final class Brokers implements AutoCloseable {
 
   private Map<TopicPartition, OffsetAndMetadata> listCommitted(String group) {
     return await(admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
-  }
-
-  /** The latest offsets count open transactions too. */
-  Map<TopicPartition, Long> offsets(Collection<TopicPartition> ids, OffsetSpec which) {
-    var asked = ids.stream().collect(Collectors.toMap(it -> it, _ -> which));
-    return await(admin().listOffsets(asked).all()).entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().offset()));
   }
 
   Optional<Boolean> isCompacted(String topic) {
@@ -249,14 +249,14 @@ public final class Brokers implements AutoCloseable {
   Shape createIfMissing(NewTopic topic) {
     while (true) {
       try {
-        Optional<Shape> found = find(topic.name());
+        Optional<Shape> found = find(topic.name()).flatMap(_ -> leaders.shapeOf(topic.name()));
         if (found.isPresent()) return found.get();
         // The reply gives the id only to a user who may read the settings too.
         await(admin().createTopics(List.of(topic)).all());
       } catch (AuthorizationException e) {
         throw new KafkaException(
             "this needs the topic %s; docs/kafka.md lists the rights".formatted(topic.name()), e);
-      } catch (TopicExistsException _) {
+      } catch (TopicExistsException | UnknownTopicIdException _) {
         // Another thread or process was first, and the brokers will soon have heard.
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
       }
@@ -292,6 +292,7 @@ public final class Brokers implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    leaders.close();
     if (admin != null) admin.close(Duration.ZERO);
   }
 }

@@ -1,7 +1,10 @@
 package blackboard.topics;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
+import blackboard.topics.BrokerLine.Edge;
 import blackboard.topics.RecordBatch.Gap;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +40,12 @@ public final class Cursor {
   private final Start start;
   private final SavedWitness savedWitness;
   private long done;
-  private long repeatEnd;
+
+  /** The ends of batches that may have been saved. No batch may go past one. */
+  private final NavigableSet<Long> repeatEnds = new TreeSet<>();
+
   private @Nullable Witness witness;
+  private int partitions;
   private int settledPartitions;
   private boolean hasMentionedCompaction;
   private boolean hasUncounted;
@@ -60,7 +66,7 @@ public final class Cursor {
     start = at.start();
     savedWitness = new SavedWitness(source, partition, destination, start.log());
     done = at.done();
-    repeatEnd = at.offeredEnd();
+    repeatUpTo(at.offeredEnd());
     witness = at.witness();
     settledPartitions = at.settledPartitions();
   }
@@ -87,11 +93,11 @@ public final class Cursor {
         new Resumption.Log(
             partition.topicId.toString(),
             partition.insist(partition::countInSameTopic),
-            offset(source, partition, OffsetSpec.earliest()),
-            offset(source, partition, OffsetSpec.latest()),
-            it -> holds(source, partition, it));
+            partition.offset(Edge.OLDEST),
+            partition.offset(Edge.END),
+            it -> holds(partition, it));
     List<Integer> former =
-        own.map(Bookmark::start).filter(it -> !it.purpose().equals(purpose)).stream()
+        own.map(Bookmark::start).filter(it -> !it.isFor(purpose)).stream()
             .flatMap(it -> IntStream.rangeClosed(0, it.resets()).boxed())
             .toList()
             .reversed();
@@ -160,7 +166,7 @@ public final class Cursor {
     return partition.inherited.filter(GroupNote::isOperators).isEmpty()
         && own.map(it -> it.start().purpose())
             .or(() -> partition.inherited.map(GroupNote::purpose))
-            .filter(it -> !it.equals(purpose))
+            .filter(it -> !Purposes.areSame(it, purpose))
             .isPresent();
   }
 
@@ -173,18 +179,8 @@ public final class Cursor {
     hasToldStart = true;
   }
 
-  private static long offset(Source source, OwnedPartition partition, OffsetSpec which) {
-    return partition
-        .insist(() -> source.brokers.offsets(List.of(partition.id), which))
-        .getOrDefault(partition.id, 0L);
-  }
-
-  private static boolean holds(Source source, OwnedPartition partition, Witness witness) {
-    return partition.insist(() -> {
-      // The leader of a new topic may have a lower epoch, for which the probe would wait in vain.
-      var _ = partition.countInSameTopic();
-      return source.probe.stillHolds(partition.id, witness);
-    });
+  private static boolean holds(OwnedPartition partition, Witness witness) {
+    return partition.insistInSameTopic(() -> partition.probe.stillHolds(witness));
   }
 
   /**
@@ -216,21 +212,23 @@ public final class Cursor {
     return "%s %d %d %s".formatted(log, partition.id.partition(), resets, source.group);
   }
 
-  /** Has the next batch end just where one did that an earlier owner may have saved. */
+  /** Has a batch end just where one did that may have been saved. */
   public void repeatUpTo(long end) {
-    if (end > done) repeatEnd = end;
+    if (end > done) repeatEnds.add(end);
   }
 
-  /** Whether an earlier owner may have saved the present batch. */
+  /** Whether the present batch may have been saved. */
   public boolean isRepeating() {
-    return done < repeatEnd;
+    return !repeatEnds.isEmpty();
+  }
+
+  private long repeatEnd() {
+    return isRepeating() ? repeatEnds.first() : done;
   }
 
   /** Waits for the first records that are not {@link #done}, and gives about a megabyte at most. */
   public RecordBatch next() {
-    RecordBatch batch = inTurn();
-    // Only a check after the fetch shows that the fetch was from the same log.
-    if (witness != null && !holds(source, partition, witness)) throw lostEnd();
+    RecordBatch batch = checkedInTurn();
     checkGaps(batch.gaps());
     witnessEnd(batch);
     hasUncounted |= !destination.keepsOffsets();
@@ -239,9 +237,40 @@ public final class Cursor {
     return batch;
   }
 
+  private RecordBatch checkedInTurn() {
+    while (true) {
+      RecordBatch batch = inTurn();
+      // The check may meet a later leader, which knows of more partitions than the turn allowed
+      // for.
+      if (!followsInLog(batch)) fetchAgain();
+      else if (source.brokers.leaders.mostPartitions(partition.topicId) <= partitions) return batch;
+    }
+  }
+
+  /**
+   * The consumer does not say which broker it has asked, nor about which topic of this name. Only a
+   * check after its fetch shows that the log has both its records and those before them.
+   */
+  private boolean followsInLog(RecordBatch batch) {
+    var records = batch.records();
+    boolean isInLog =
+        records.isEmpty()
+            || (holds(partition, Witness.of(records.getLast()))
+                && (witness != null || holds(partition, Witness.of(records.getFirst()))));
+    if (witness != null && !holds(partition, witness)) throw lostEnd();
+    return isInLog;
+  }
+
+  private void fetchAgain() {
+    partition.retryAfter(
+        "%s was read from a broker that no longer leads it".formatted(partition.id));
+    partition.fetchAgain();
+  }
+
   /** Moves past a batch, or past its first records. */
   public void done(RecordBatch batch) {
     done = batch.end();
+    repeatEnds.headSet(done, true).clear();
     partition.done(batch);
     mark(done, false);
   }
@@ -256,12 +285,15 @@ public final class Cursor {
   }
 
   private Optional<RecordBatch> partInTurn(RecordBatch batch) {
-    int partitions = partition.insist(partition::countInSameTopic);
-    if (done < repeatEnd) return Optional.of(batch.upTo(repeatEnd));
+    partitions = partition.insist(partition::countInSameTopic);
+    if (isRepeating()) return Optional.of(batch.upTo(repeatEnd()));
     if (partitions <= settledPartitions || batch.records().isEmpty()) return Optional.of(batch);
     var verdict =
-        partition.insist(
-            () -> source.order.judge(batch.records(), partitions, partition::groupProgress));
+        partition.insistInSameTopic(() ->
+            source.order.judge(
+                batch.records(),
+                new Brokers.Shape(partition.topicId, partitions),
+                partition::groupProgress));
     if (verdict.isSettled()) settledPartitions = partitions;
     return Optional.of(verdict.count()).filter(it -> it > 0).map(batch::first);
   }
@@ -269,11 +301,14 @@ public final class Cursor {
   private RecordBatch fetched() {
     while (true) {
       tellStart();
-      Optional<RecordBatch> batch = partition.awaitBatch(repeatEnd);
+      Optional<RecordBatch> batch = partition.awaitBatch(repeatEnd());
       if (batch.isPresent()) return batch.get();
-      if (partition.isOutsideLog()) throw outsideLog();
+      if (partition.isOutsideLog()) {
+        requireInsideLog();
+        fetchAgain();
+      }
       // An old owner's late bookmark must not be the one that compaction keeps.
-      if (System.nanoTime() - markedNanos >= BETWEEN_IDLE_MARKS.toNanos()) mark(repeatEnd, false);
+      if (System.nanoTime() - markedNanos >= BETWEEN_IDLE_MARKS.toNanos()) mark(repeatEnd(), false);
     }
   }
 
@@ -282,7 +317,7 @@ public final class Cursor {
         gaps.stream()
             .filter(it -> compaction == Compaction.STOP && it.end() > start.end())
             .toList();
-    Optional<Gap> lost = partition.insist(() -> source.probe.compacted(partition.id, fatal));
+    Optional<Gap> lost = partition.insistInSameTopic(() -> partition.probe.compacted(fatal));
     if (lost.isPresent()) {
       throw new KafkaException(
           "compaction has deleted unread records of %s, from offset %d. Give the topic a min.compaction.lag.ms that outlasts this reader's delays. To go on without them, %s"
@@ -290,7 +325,7 @@ public final class Cursor {
     }
     if (hasMentionedCompaction || fatal.size() == gaps.size()) return;
     partition
-        .insist(() -> source.probe.compacted(partition.id, gaps))
+        .insistInSameTopic(() -> partition.probe.compacted(gaps))
         .ifPresent(gap -> {
           hasMentionedCompaction = true;
           System.err.printf(
@@ -304,8 +339,8 @@ public final class Cursor {
     if (witness != null && witness.offset() >= last) return;
     witness =
         !batch.records().isEmpty() && batch.records().getLast().offset() == last
-            ? LogProbe.witnessOf(batch.records().getLast())
-            : partition.insist(() -> source.probe.witnessAt(partition.id, last)).orElse(witness);
+            ? Witness.of(batch.records().getLast())
+            : partition.insistInSameTopic(() -> partition.probe.witnessAt(last)).orElse(witness);
   }
 
   private void mark(long offeredEnd, boolean isBroken) {
@@ -319,13 +354,17 @@ public final class Cursor {
         });
   }
 
-  private KafkaException outsideLog() {
-    var _ = partition.insist(partition::countInSameTopic);
-    long oldest = offset(source, partition, OffsetSpec.earliest());
-    if (done >= oldest) return lostEnd();
-    return new KafkaException(
-        "Kafka has deleted or lost the unread records of %s from offset %d to %d. To go on without them, %s"
-            .formatted(partition.id, done, oldest - 1, partition.howToReset("--to-earliest")));
+  /** The broker that refused the consumer's position may have been deposed. */
+  private void requireInsideLog() {
+    long oldest = partition.offset(Edge.OLDEST);
+    if (done < oldest) {
+      throw new KafkaException(
+          "Kafka has deleted or lost the unread records of %s from offset %d to %d. To go on without them, %s"
+              .formatted(partition.id, done, oldest - 1, partition.howToReset("--to-earliest")));
+    }
+    if (done > partition.offset(Edge.END) || (witness != null && !holds(partition, witness))) {
+      throw lostEnd();
+    }
   }
 
   /** The refusal is stored, since a log that has grown again may no longer show the loss. */
@@ -342,7 +381,7 @@ public final class Cursor {
     Optional<Witness> lost = Optional.ofNullable(witness);
     // A space that has not come as far as the loss, as after a restore, needs the records between.
     String where =
-        lost.flatMap(it -> partition.insist(() -> source.probe.divergence(partition.id, it)))
+        lost.flatMap(it -> partition.insistInSameTopic(() -> partition.probe.divergence(it)))
             .map(it -> String.valueOf(Math.min(it, done)))
             .orElse("FIRST_NEW_OFFSET");
     long read = Math.max(done, lost.map(it -> it.offset() + 1).orElse(0L));

@@ -31,12 +31,12 @@ public record GroupNote(long offset, String purpose, String text) {
   /** Whether a reader of 0.5.0, which keeps no bookmark, has read since that one was stored. */
   boolean isAheadOf(Optional<Bookmark> bookmark) {
     return !isOperators()
-        && bookmark.stream().allMatch(it -> it.start().purpose().equals(purpose))
+        && bookmark.stream().allMatch(it -> it.start().isFor(purpose))
         && offset > bookmark.map(it -> Math.max(it.done(), it.offeredEnd())).orElse(0L);
   }
 
   boolean countsFor(String wanted) {
-    return isOperators() || purpose.equals(wanted);
+    return isOperators() || Purposes.areSame(purpose, wanted);
   }
 
   OffsetAndMetadata toStore(Uuid topic) {

@@ -1,6 +1,7 @@
 package blackboard.topics;
 
 import blackboard.topics.Backlogs.Entry;
+import blackboard.topics.BrokerLine.Edge;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,11 +14,12 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
@@ -59,6 +61,7 @@ final class KeyOrder implements AutoCloseable {
   private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
   private KafkaConsumer<byte[], Boolean> consumer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
+  private Uuid topicId = Uuid.ZERO_UUID;
   private List<TopicPartition> partitions = List.of();
   private Backlogs backlogs = new Backlogs(0, 0, Optional::empty);
   private List<Entry> newestPartitionsFirst = List.of();
@@ -85,8 +88,9 @@ final class KeyOrder implements AutoCloseable {
   /** Judges the next records of one partition, of which there must be some. */
   Verdict judge(
       List<ConsumerRecord<byte[], byte[]>> next,
-      int partitionCount,
+      Brokers.Shape shape,
       Supplier<Map<TopicPartition, Long>> progress) {
+    int partitionCount = shape.partitions();
     if (partitionCount == 1) return new Verdict(next.size(), true);
     List<Entry> entries = next.stream().map(KeyOrder::entryOf).toList();
     if (entries.stream().allMatch(it -> it.key() == Backlogs.NO_KEY)) {
@@ -96,6 +100,7 @@ final class KeyOrder implements AutoCloseable {
     questions.add(question);
     lock.lock();
     try {
+      topicId = shape.id();
       if (!question.verdict.isDone()) answerAll(progress);
       return question.verdict.resultNow();
     } finally {
@@ -111,7 +116,7 @@ final class KeyOrder implements AutoCloseable {
     if (count > partitions.size()) {
       watch(IntStream.range(0, count).mapToObj(it -> new TopicPartition(topic, it)).toList());
     }
-    Map<TopicPartition, Long> ends = brokers.offsets(partitions, OffsetSpec.latest());
+    Map<TopicPartition, Long> ends = offsets(partitions, Edge.END);
     Map<TopicPartition, Long> done = progress.get();
     List<Question> current =
         asked.stream().filter(it -> it.partitionCount == partitions.size()).toList();
@@ -124,6 +129,11 @@ final class KeyOrder implements AutoCloseable {
       current.forEach(it -> it.verdict.complete(new Verdict(counts.next(), false)));
     }
     asked.forEach(it -> it.verdict.complete(new Verdict(0, false)));
+  }
+
+  private Map<TopicPartition, Long> offsets(List<TopicPartition> ids, Edge edge) {
+    return brokers.leaders.offsets(
+        ids.stream().map(it -> new TopicIdPartition(topicId, it)).toList(), edge);
   }
 
   private void watch(List<TopicPartition> all) {
@@ -148,7 +158,7 @@ final class KeyOrder implements AutoCloseable {
     long end = lastEnds.getOrDefault(newest, 0L);
     if (newestPartitionsFirst.size() < SAMPLED_RECORDS
         && end > sampledEnd
-        && end > brokers.offsets(List.of(newest), OffsetSpec.earliest()).getOrDefault(newest, 0L)) {
+        && end > offsets(List.of(newest), Edge.OLDEST).getOrDefault(newest, 0L)) {
       try (var reader = brokers.loneConsumer(FIRST_RECORDS, (_, _) -> true)) {
         reader.assign(List.of(newest));
         var records = reader.poll(SAMPLING_TIME);
@@ -185,10 +195,18 @@ final class KeyOrder implements AutoCloseable {
     long startNanos = System.nanoTime();
     while (wantsMore(ends) && System.nanoTime() - startNanos < READING_TIME.toNanos()) {
       var records = consumer.poll(POLL);
-      records.forEach(it -> backlogs.add(entryOf(it)));
-      records.nextOffsets().forEach((id, next) -> positions.put(id, next.offset()));
+      // A deposed leader that lacks the position sends the consumer back to the oldest record.
+      for (TopicPartition id : records.partitions()) {
+        long known = positions.getOrDefault(id, 0L);
+        records.records(id).stream()
+            .filter(it -> it.offset() >= known)
+            .forEach(it -> backlogs.add(entryOf(it)));
+      }
+      records.nextOffsets().forEach((id, next) -> positions.merge(id, next.offset(), Math::max));
       // A position also moves when the records at it have expired.
-      if (records.isEmpty()) partitions.forEach(id -> positions.put(id, consumer.position(id)));
+      if (records.isEmpty()) {
+        partitions.forEach(id -> positions.merge(id, consumer.position(id), Math::max));
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
@@ -49,6 +50,9 @@ public final class OwnedPartition {
 
   /** A topic that is made again under its name counts from 0, and has another id. */
   public final Uuid topicId;
+
+  final TopicIdPartition log;
+  final LogProbe probe;
 
   /** What the group had committed when this process got the partition. */
   public final Optional<GroupNote> inherited;
@@ -89,6 +93,8 @@ public final class OwnedPartition {
     this.group = group;
     this.id = id;
     topicId = topic.id();
+    log = new TopicIdPartition(topicId, id);
+    probe = new LogProbe(brokers, log);
     batchBytes = HeapShare.among(topic.partitions()).batchBytes();
     this.inherited = inherited;
     this.notices = notices;
@@ -144,18 +150,19 @@ public final class OwnedPartition {
 
   /** Stops a worker whose destination is no longer the one that it {@link #claim claimed}. */
   public void requirePurpose(String now) {
-    if (!purpose.equals(now)) throw servesAnother(purpose, now);
+    if (!Purposes.areSame(purpose, now)) throw servesAnother(purpose, now);
+    purpose = now;
   }
 
   /** Stops a worker whose group is known to have served something else. */
   public void requireSame(String served, String wanted) {
-    if (!served.equals(wanted) && !isFormerPurpose.test(served))
+    if (!Purposes.areSame(served, wanted) && !isFormerPurpose.test(served))
       throw servesAnother(served, wanted);
   }
 
   private KafkaException servesAnother(String served, String wanted) {
     return new KafkaException(
-        "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
+        "the group %s has served %s, and this is %s. Use another --group; after a restore, see docs/kafka.md"
             .formatted(group, served, wanted));
   }
 
@@ -180,10 +187,28 @@ public final class OwnedPartition {
    * would keep its position in the new one, and so skip records.
    */
   int countInSameTopic() {
-    Brokers.Shape now = brokers.describe(id.topic());
+    Brokers.Shape now = brokers.leaders.shapeAround(log);
     if (!now.id().equals(topicId)) throw remade();
     batchBytes = HeapShare.among(now.partitions()).batchBytes();
     return now.partitions();
+  }
+
+  long offset(BrokerLine.Edge edge) {
+    return insistInSameTopic(() -> brokers.leaders.offset(log, edge));
+  }
+
+  /**
+   * As {@link #insist}, for a question about the log, which would wait in vain for a deleted one.
+   */
+  <T> T insistInSameTopic(Supplier<T> question) {
+    return insist(() -> {
+      try {
+        return question.get();
+      } catch (RetriableException e) {
+        var _ = countInSameTopic();
+        throw e;
+      }
+    });
   }
 
   KafkaException remade() {
@@ -389,6 +414,12 @@ public final class OwnedPartition {
   /** For a worker that waits for another partition, which may need its room to go on. */
   synchronized void yieldRoom() {
     if (!isCrowded || oversizedBytes() == 0 || isOutsideLog) return;
+    fetchAgain();
+  }
+
+  /** Drops all that is not {@link #done}. */
+  synchronized void fetchAgain() {
+    isOutsideLog = false;
     waiting.clear();
     waitingBytes = 0;
     fetchedOffset = doneOffset;

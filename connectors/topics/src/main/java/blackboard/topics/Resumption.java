@@ -38,7 +38,7 @@ record Resumption(
       return Optional.of(
           new Bookmark(start.after(last.logsSoFar()), done, done, null, 0, false, false));
     }
-    if (!last.start().purpose().equals(purpose)) {
+    if (!last.start().isFor(purpose)) {
       return Optional.of(afterRestore(last, purpose, log, savedBelow));
     }
     long done = Math.max(last.done(), savedBelow.applyAsLong(last.start().log()));
@@ -158,7 +158,7 @@ record Resumption(
     long done = Math.max(notedOffset(), saved);
     long origin = Math.min(done, inLog.map(it -> it.start().origin()).orElse(saved > 0 ? 0 : done));
     long from =
-        inLog.filter(it -> it.start().purpose().equals(purpose)).map(Bookmark::done).orElse(saved);
+        inLog.filter(it -> it.start().isFor(purpose)).map(Bookmark::done).orElse(saved);
     boolean isLowering = inLog.filter(it -> done < it.done()).isPresent();
     List<Jump> jumps = inLog.map(it -> it.start().jumps()).orElse(List.of());
     List<FormerLog> formerLogs =

@@ -18,7 +18,6 @@ final class SavedWitness {
   /** A feed's place has at most 18 digits. */
   private static final long OFFSET_LIMIT = 1L << 43;
 
-  private final Source source;
   private final OwnedPartition partition;
   private final Destination destination;
   private final String placeName;
@@ -26,7 +25,6 @@ final class SavedWitness {
   private int savedEpoch = -1;
 
   SavedWitness(Source source, OwnedPartition partition, Destination destination, String log) {
-    this.source = source;
     this.partition = partition;
     this.destination = destination;
     String name = "%s %d %s".formatted(log, partition.id.partition(), source.group);
@@ -54,11 +52,8 @@ final class SavedWitness {
     long epoch = destination.highest(epochName);
     var witness = new Witness(offset, epoch < 0 ? null : (int) epoch, null);
     boolean holds =
-        partition.insist(() -> {
-          var _ = partition.countInSameTopic();
-          return source.probe.stillHolds(
-              partition.id, witness, hash -> digest(hash) == (place & DIGEST_MASK));
-        });
+        partition.insistInSameTopic(() ->
+            partition.probe.stillHolds(witness, hash -> digest(hash) == (place & DIGEST_MASK)));
     return holds ? Optional.empty() : Optional.of(witness);
   }
 

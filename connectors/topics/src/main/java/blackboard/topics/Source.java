@@ -7,15 +7,12 @@ public final class Source {
   final Brokers brokers;
   final String group;
   final BookmarkTopic bookmarks;
-  final LogProbe probe;
   final KeyOrder order;
 
-  private Source(
-      Brokers brokers, String group, BookmarkTopic bookmarks, LogProbe probe, KeyOrder order) {
+  private Source(Brokers brokers, String group, BookmarkTopic bookmarks, KeyOrder order) {
     this.brokers = brokers;
     this.group = group;
     this.bookmarks = bookmarks;
-    this.probe = probe;
     this.order = order;
   }
 
@@ -23,9 +20,8 @@ public final class Source {
   public static void follow(
       Brokers brokers, String topic, String group, BiConsumer<Source, OwnedPartition> work) {
     try (var bookmarks = new BookmarkTopic(brokers, topic, group);
-        var probe = new LogProbe(brokers);
         var order = new KeyOrder(brokers, topic)) {
-      var source = new Source(brokers, group, bookmarks, probe, order);
+      var source = new Source(brokers, group, bookmarks, order);
       TopicReader.follow(brokers, topic, group, partition -> work.accept(source, partition));
     }
   }

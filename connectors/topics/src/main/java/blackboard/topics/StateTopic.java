@@ -5,17 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * A compacted topic in which a connector keeps its progress. A group's offsets would not do, since
- * Kafka forgets them after some days. Each key is a number and some words.
+ * Kafka forgets them after some days.
  *
  * @param served the connector's own topic, whose count of replicas this one gets
  */
@@ -34,13 +35,7 @@ public record StateTopic(Brokers brokers, String name, int partitions, String se
           "flush.messages",
           "1");
 
-  private static final Pattern KEY = Pattern.compile("(\\d{1,9})( .*)", Pattern.DOTALL);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
-
-  /** Takes one record. */
-  public interface Reader {
-    void accept(int number, String restOfKey, String value);
-  }
 
   public Brokers.Shape createIfMissing() {
     var wanted =
@@ -54,23 +49,23 @@ public record StateTopic(Brokers brokers, String name, int partitions, String se
     return shape;
   }
 
-  /** Reads one partition to its end. */
-  public void read(int partition, Reader reader) {
+  /** Reads one partition, with all that was committed to it before this call. */
+  public void read(int partition, BiConsumer<String, String> keyAndValue) {
     var id = new TopicPartition(name, partition);
-    try (var consumer = brokers.loneConsumer(Map.of())) {
+    var log = new TopicIdPartition(brokers.leaders.requireShapeOf(name).id(), id);
+    Census.Leader leader = brokers.leaders.leaderOf(log);
+    long end = brokers.leaders.offset(log, BrokerLine.Edge.DECIDED_END);
+    // A consumer that began at a deposed leader might never hear of its successor.
+    String address = Utils.formatAddress(leader.broker().host(), leader.broker().port());
+    try (var consumer = brokers.loneConsumer(Map.of("bootstrap.servers", address))) {
       consumer.assign(List.of(id));
       consumer.seekToBeginning(List.of(id));
-      long end = Objects.requireNonNull(consumer.endOffsets(List.of(id)).get(id));
       while (consumer.position(id) < end) {
         var records = consumer.poll(PATIENCE);
         if (records.nextOffsets().isEmpty()) throw new TimeoutException("cannot read " + id);
         for (var record : records) {
           if (record.key() == null || record.value() == null) continue;
-          var key = KEY.matcher(new String(record.key(), UTF_8));
-          if (key.matches()) {
-            reader.accept(
-                Integer.parseInt(key.group(1)), key.group(2), new String(record.value(), UTF_8));
-          }
+          keyAndValue.accept(new String(record.key(), UTF_8), new String(record.value(), UTF_8));
         }
       }
     }

@@ -24,9 +24,12 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.FencedMemberEpochException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /**
  * Follows a topic as a member of a group, with a worker thread for each partition that it gets. The
@@ -42,9 +45,6 @@ public final class TopicReader {
   private static final Duration HANDOVER_TIME = Duration.ofSeconds(10);
 
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
-
-  /** One broker that has not heard of a topic proves nothing. */
-  private static final int MISSES_OF_A_DELETED_TOPIC = 3;
 
   private static final int LIKELY_PARTITIONS = 64;
 
@@ -98,12 +98,12 @@ public final class TopicReader {
   /** A deleted topic's partitions are only taken away, which leaves no worker to notice. */
   private void watchForDeletion(String topic) {
     boolean wasSeen = false;
-    for (int misses = 0; misses < MISSES_OF_A_DELETED_TOPIC; ) {
+    while (true) {
       try {
         Thread.sleep(wasSeen ? BETWEEN_LOOKS : IDLE_POLL.multipliedBy(5));
         boolean isThere = brokers.find(topic).isPresent();
+        if (wasSeen && !isThere && brokers.leaders.shapeOf(topic).isEmpty()) break;
         wasSeen |= isThere;
-        misses = wasSeen && !isThere ? misses + 1 : 0;
       } catch (InterruptedException | InterruptException _) {
         return;
       } catch (KafkaException e) {
@@ -122,7 +122,8 @@ public final class TopicReader {
           step();
         } catch (OffsetOutOfRangeException e) {
           e.partitions().forEach(this::stopFetching);
-        } catch (RetriableException e) {
+        } catch (KafkaException e) {
+          if (!mayPass(e)) throw e;
           notices.say("waiting: " + Brokers.explain(e));
         }
       }
@@ -218,17 +219,23 @@ public final class TopicReader {
         });
   }
 
-  private static boolean mayPass(Exception commitFailure) {
-    return commitFailure instanceof RetriableException
-        || commitFailure instanceof RebalanceInProgressException
-        || commitFailure instanceof CommitFailedException;
+  /** A call to the group fails if it crosses a change of its members, in many ways. */
+  private static boolean mayPass(Exception failure) {
+    return failure instanceof RetriableException
+        || Brokers.causes(failure)
+            .anyMatch(it ->
+                it instanceof RebalanceInProgressException
+                    || it instanceof CommitFailedException
+                    || it instanceof StaleMemberEpochException
+                    || it instanceof FencedMemberEpochException
+                    || it instanceof UnknownMemberIdException);
   }
 
   private void startWorkers() {
     Set<TopicPartition> fresh = new HashSet<>(owned);
     fresh.removeAll(workers.keySet());
     if (fresh.isEmpty()) return;
-    Brokers.Shape topic = brokers.describe(fresh.iterator().next().topic());
+    Brokers.Shape topic = brokers.leaders.requireShapeOf(fresh.iterator().next().topic());
     Uuid topicId = topic.id();
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(fresh, CALL_TIME);
     for (TopicPartition id : fresh) {

@@ -2,6 +2,7 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.topics.Purposes;
 import blackboard.topics.Cursor;
 import blackboard.topics.Destination;
 import blackboard.topics.OwnedPartition;
@@ -52,15 +53,22 @@ final class FedSpace implements Destination {
   }
 
   /**
-   * It is the same for all services of one space, and for each of its maps. It changes whenever
-   * saved rows may be gone: with a drop, a restore or an accepted loss.
+   * It is the same for all services of one space, and for each of its maps. A drop or a restore
+   * changes it.
    */
   String purpose() {
-    return ANY_TRAFFIC
-        + id()
-        + " in cluster "
-        + cluster()
-        + (losses() == 0 ? "" : ", after accepted loss " + losses());
+    return Purposes.afterLosses(ANY_TRAFFIC + id() + " in cluster " + cluster(), losses());
+  }
+
+  /**
+   * After an accepted loss the group goes on where it was. Rows that it read again could undo those
+   * that other feeds have sent since, so that is for an operator to ask.
+   */
+  void mentionLossSince(String formerPurpose) {
+    if (Purposes.areSame(formerPurpose, purpose()) && !formerPurpose.equals(purpose())) {
+      partition.say(
+          "the space has accepted a loss of data, so rows that were read before may be gone. To read them again, lower the group's offset");
+    }
   }
 
   private int id() {
@@ -71,7 +79,7 @@ final class FedSpace implements Destination {
     return status.path("cluster").asString();
   }
 
-  private int losses() {
+  int losses() {
     return status.path("accepted_losses").asInt();
   }
 
@@ -81,14 +89,15 @@ final class FedSpace implements Destination {
 
   /** A service follows its space's name through a restore, and so hides that from its callers. */
   void requireUnchanged() {
+    String before = purpose();
     status = status(client, partition);
     statusNanos = System.nanoTime();
+    mentionLossSince(before);
     partition.requirePurpose(purpose());
   }
 
-  /** After a loss, a place may have outlived the rows before it. */
   void takeGroupOver() {
-    if (!keepsPlaces() || losses() > 0) {
+    if (!keepsPlaces()) {
       throw new BadInputException(
           "the space cannot tell how far it has had the topic. Leave out --restored, and use another --group");
     }
@@ -142,7 +151,7 @@ final class FedSpace implements Destination {
 
   @Override
   public void startsAt(String reading, long offset) {
-    if (highest(reading) < 0) raise(reading, offset);
+    raise(reading, offset);
   }
 
   @Override

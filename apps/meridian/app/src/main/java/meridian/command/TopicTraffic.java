@@ -2,6 +2,7 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.topics.Purposes;
 import blackboard.net.Fatal;
 import blackboard.topics.Brokers;
 import blackboard.topics.Cursor;
@@ -84,7 +85,10 @@ final class TopicTraffic {
     var space = new FedSpace(client, partition);
     if (isRestored) space.takeGroupOver();
     var cursor = Cursor.open(source, partition, space.purpose(), Cursor.Compaction.MENTION, space);
+    partition.inherited.ifPresent(it -> space.mentionLossSince(it.purpose()));
     cursor.repeatUpTo(outwaitPredecessor(partition));
+    // Kafka may have forgotten that note, and a request that went past the mark would apply whole.
+    cursor.repeatUpTo(space.highest(cursor.name()));
     int mostRecords = Integer.MAX_VALUE;
     while (true) {
       var offered = cursor.next().first(mostRecords);
@@ -142,7 +146,9 @@ final class TopicTraffic {
     String name = cursor.nameOf(request.batch);
     String body = request.body();
     // Compaction or other flags can make a repeat differ, and a used key would then be refused.
-    String key = UUID.nameUUIDFromBytes((name + target + body).getBytes(UTF_8)).toString();
+    // So would one that was used before an accepted loss.
+    String text = Purposes.afterLosses(name + target + body, space.losses());
+    String key = UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
     String placed = space.place(cursor, request.batch.end()).map(it -> "&" + it).orElse("");
     long travelMillis = 0;
     while (true) {
@@ -164,6 +170,8 @@ final class TopicTraffic {
       }
       maySplit &= late.isPresent();
       if (maySplit) return Optional.empty();
+      // It may have applied. If it is split after all, its last part must end where it does.
+      cursor.repeatUpTo(request.batch.end());
       // What cannot be split is dated for when it will arrive. Its note has a successor wait for
       // that.
       travelMillis =

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import meridian.index.MeridianSpace;
+import meridian.rules.FeedMark;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.web.HttpCall;
@@ -20,6 +22,8 @@ public final class FeedEnds {
   public static final String OFFSET = "offset";
   public static final String OFFERED = "offered";
 
+  private static final long NONE = -1;
+
   private FeedEnds() {}
 
   static void addTo(Routes routes, SpaceLink link) {
@@ -36,11 +40,10 @@ public final class FeedEnds {
   private static CompletableFuture<Response> get(FeedEnd asked, Space space) {
     return saved(space, asked.feed())
         .thenCombine(
-            saved(space, offer(asked).feed()),
+            offered(space, asked.feed()),
             (end, offer) -> {
-              var reply = new HashMap<String, Long>();
-              end.ifPresent(it -> reply.put(OFFSET, it.offset()));
-              offer.ifPresent(it -> reply.put(OFFERED, it.offset()));
+              var reply = new HashMap<>(Map.of(OFFSET, end, OFFERED, offer));
+              reply.values().removeIf(it -> it == NONE);
               return Response.json(reply);
             });
   }
@@ -50,21 +53,39 @@ public final class FeedEnds {
     return new FeedEnd(~end.feed(), end.offset());
   }
 
-  private static CompletableFuture<Response> raise(FeedEnd start, Space space) {
-    return saved(space, start.feed())
-        .thenCompose(end ->
-            end.filter(it -> it.offset() >= start.offset())
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> space.async().write(start).thenApply(_ -> start)))
-        .thenApply(FeedEnds::reply);
+  private static CompletableFuture<Response> raise(FeedEnd to, Space space) {
+    CompletableFuture<?> raised =
+        MeridianSpace.has(space, FeedMark.class)
+            ? space.async().write(new FeedMark.Raise(to.feed(), to.offset()))
+            : saved(space, to.feed())
+                .thenCompose(end ->
+                    end >= to.offset()
+                        ? CompletableFuture.completedFuture(true)
+                        : space.async().write(to).thenApply(_ -> true));
+    return raised.thenApply(_ -> Response.json(Map.of(OFFSET, to.offset())));
   }
 
-  private static Response reply(FeedEnd end) {
-    return Response.json(Map.of(OFFSET, end.offset()));
-  }
-
-  static CompletableFuture<Optional<FeedEnd>> saved(Space space, long feed) {
+  /** Where a feed has come, or -1. It waits for the run of all that has been written. */
+  static CompletableFuture<Long> saved(Space space, long feed) {
     return CompletableFuture.supplyAsync(
-        () -> space.read(Match.of(FeedEnd.class).at(feed)), Thread::startVirtualThread);
+        () -> Math.max(end(space, feed), mark(space, feed)), Thread::startVirtualThread);
+  }
+
+  /** As in {@link #offer}, or -1. */
+  private static CompletableFuture<Long> offered(Space space, long feed) {
+    return CompletableFuture.supplyAsync(() -> end(space, ~feed), Thread::startVirtualThread);
+  }
+
+  private static long end(Space space, long feed) {
+    return space.read(Match.of(FeedEnd.class).at(feed)).map(FeedEnd::offset).orElse(NONE);
+  }
+
+  private static long mark(Space space, long feed) {
+    if (!MeridianSpace.has(space, FeedMark.class)) return NONE;
+    return space.readAll(Match.of(FeedMark.class).at(FeedMark.keyOf(feed))).stream()
+        .filter(it -> it.feed() == feed)
+        .mapToLong(FeedMark::offset)
+        .findAny()
+        .orElse(NONE);
   }
 }

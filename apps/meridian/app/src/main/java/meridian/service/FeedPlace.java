@@ -1,5 +1,15 @@
 package meridian.service;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import blackboard.client.AsyncSpace;
+import meridian.rules.Delivery;
+import meridian.rules.Consignment;
+import meridian.rules.Change;
+import java.util.stream.Stream;
+import java.util.Arrays;
 import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.web.HttpCall;
@@ -9,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import meridian.index.MeridianSpace;
 import meridian.rules.FeedEnd;
 import meridian.rules.Steer;
 
@@ -60,36 +71,102 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         });
   }
 
-  /**
-   * Writes a request's rows and then its place. A repeat's rows are only judged, for its reply. A
-   * backup may come between any two of those tuples, so the request's end is announced first.
-   */
+  /** Saves a request's rows with its place. A repeat's rows are only judged, for its reply. */
   CompletableFuture<Writer.Outcome> write(
       Space space,
       Writer.Saver saver,
       Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer) {
-    return wasReached(space)
-        .thenCompose(reached ->
-            reached
-                ? writer.apply((_, tuples) -> saveNothing(space, tuples))
-                : space
-                    .async()
-                    .write(FeedEnds.offer(end))
-                    .thenComposeAsync(_ -> writer.apply(saver), Thread::startVirtualThread)
-                    .thenCompose(outcome -> space.async().write(end).thenApply(_ -> outcome)));
+    return (isRepeat ? isReached(space) : completedFuture(false))
+        .thenCompose(reached -> {
+          if (reached) return writer.apply((_, tuples) -> saveNothing(space, tuples));
+          return MeridianSpace.has(space, Consignment.class)
+              ? writeAsOneTask(space, saver, writer)
+              : writeInSteps(space, saver, writer);
+        });
   }
 
-  private CompletableFuture<Boolean> wasReached(Space space) {
-    return !isRepeat
-        ? CompletableFuture.completedFuture(false)
-        : FeedEnds.saved(space, end.feed())
-            .thenApply(saved -> saved.filter(it -> it.offset() >= end.offset()).isPresent());
+  /**
+   * The rows reach their cells only in their run, behind all that was written for it. So the reply
+   * waits for that run, or they could undo a request that came after it.
+   */
+  private CompletableFuture<Writer.Outcome> writeAsOneTask(
+      Space space,
+      Writer.Saver saver,
+      Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer) {
+    var wasBegunInSteps = new AtomicBoolean();
+    Writer.Saver consigning =
+        (keyed, tuples) ->
+            consign(saver, keyed, tuples)
+                .exceptionallyComposeAsync(
+                    failure -> {
+                      if (!Recall.isInvalid(failure)) return failedFuture(failure);
+                      // An attempt on the rules before has used the request's key for other tuples.
+                      wasBegunInSteps.set(true);
+                      return saver.save(keyed, tuples);
+                    },
+                    Thread::startVirtualThread);
+    return writer
+        .apply(consigning)
+        .thenCompose(
+            outcome -> wasBegunInSteps.get() ? noteEnd(space, outcome) : awaitTask(space, outcome));
+  }
+
+  private CompletableFuture<Writer.Outcome> awaitTask(Space space, Writer.Outcome outcome) {
+    if (Arrays.stream(outcome.runs()).allMatch(run -> run < 0)) return completedFuture(outcome);
+    return isReached(space)
+        .thenApply(reached -> {
+          if (reached) return outcome;
+          throw HttpError.unavailable(
+              "the request's task has not run; see whether 'blackboard parked' lists it");
+        });
+  }
+
+  private CompletableFuture<Saved> consign(Writer.Saver saver, AsyncSpace keyed, List<Record> tuples) {
+    List<Change> changes = tuples.stream().flatMap(FeedPlace::changesIn).map(Change::packed).toList();
+    // With no cell to name a map, the mark would move even if the next map must judge the rows.
+    if (changes.isEmpty()) return saver.save(keyed, tuples);
+    return saver
+        .save(keyed, List.of(new Consignment(end.feed(), end.offset(), changes)))
+        .thenApply(saved -> inRunOf(saved, tuples));
+  }
+
+  private static Stream<Change> changesIn(Record tuple) {
+    return switch (tuple) {
+      case Change change -> Stream.of(change);
+      case Delivery delivery -> delivery.changes().stream();
+      case Steer _ -> Stream.empty();
+      default -> throw new IllegalArgumentException("no traffic: " + tuple.getClass());
+    };
+  }
+
+  /**
+   * For the rules of 0.6.0. A backup may come between any two of the tuples, so the request's end
+   * is announced first.
+   */
+  private CompletableFuture<Writer.Outcome> writeInSteps(
+      Space space,
+      Writer.Saver saver,
+      Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer) {
+    return space
+        .async()
+        .write(FeedEnds.offer(end))
+        .thenComposeAsync(_ -> writer.apply(saver), Thread::startVirtualThread)
+        .thenCompose(outcome -> noteEnd(space, outcome));
+  }
+
+  private CompletableFuture<Writer.Outcome> noteEnd(Space space, Writer.Outcome outcome) {
+    return space.async().write(end).thenApply(_ -> outcome);
+  }
+
+  private CompletableFuture<Boolean> isReached(Space space) {
+    return FeedEnds.saved(space, end.feed()).thenApply(it -> it >= end.offset());
   }
 
   private static CompletableFuture<Saved> saveNothing(Space space, List<Record> tuples) {
-    return space
-        .async()
-        .write(Steer.NOTHING)
-        .thenApply(now -> new Saved(tuples.stream().mapToLong(_ -> now.version()).toArray()));
+    return space.async().write(Steer.NOTHING).thenApply(now -> inRunOf(now, tuples));
+  }
+
+  private static Saved inRunOf(Saved one, List<Record> tuples) {
+    return new Saved(tuples.stream().mapToLong(_ -> one.version()).toArray());
   }
 }

@@ -75,7 +75,9 @@ public final class Meridian extends MeridianProgram {
     rules.pace(PACE);
     Parts parts = define(rules, Placing.withoutTiers(rules, tiers));
     // Doors take only the start of their range, which is in the first tier once there are tiers.
-    MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.changes());
+    var deliveries =
+        MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.changes());
+    parts.feeds().define(rules, FeedRules.byMap(parts.changes(), deliveries));
     return parts;
   }
 
@@ -83,7 +85,7 @@ public final class Meridian extends MeridianProgram {
    * What tiers need: the table that has a row while work may flow towards earlier ones, and the
    * cells' work.
    */
-  record Parts(Table<?, ?> joiner, Bag<Long, Change> changes) {}
+  record Parts(Table<?, ?> joiner, Bag<Long, Change> changes, FeedRules feeds) {}
 
   static Parts define(Rules rules, Placing placing) {
     Keys<Long> cells = placing.cells();
@@ -215,7 +217,7 @@ public final class Meridian extends MeridianProgram {
     // The rules of 0.5.0 would drop a replaced map's stranded changes, and take their mark for a
     // row.
     rules.dataVersion(2);
-    return new Parts(releasing.building, changes);
+    return new Parts(releasing.building, changes, new FeedRules(rules, placing.maps(), catalogs));
   }
 
   private static void recount(int addedEdges, Bag<Long, AddedEdges.Recount> recounts, Out out) {

@@ -17,6 +17,8 @@ import blackboard.api.Program;
   Steer.Nothing.class,
   FeedTime.class,
   FeedEnd.class,
+  FeedMark.Raise.class,
+  Consignment.class,
   GrowthClaim.class
 })
 public abstract class MeridianProgram implements Program {}

@@ -17,11 +17,16 @@ public final class MeridianWithDoors extends ProgramWithDoors {
 
   @Override
   public void define(Rules rules) {
-    Bag<Long, Change> changes = TieredMeridian.define(rules, shares());
-    defineDoors(rules, rules.ranged(Delivery.KEY_END), changes);
+    define(rules, shares(), Delivery.KEY_END);
   }
 
-  static void defineDoors(Rules rules, Keys<Long> doors, Bag<Long, Change> changes) {
+  static void define(Rules rules, int[] shares, long doorKeysEnd) {
+    Meridian.Parts parts = TieredMeridian.define(rules, shares);
+    var deliveries = defineDoors(rules, rules.ranged(doorKeysEnd), parts.changes());
+    parts.feeds().define(rules, FeedRules.throughDoors(deliveries));
+  }
+
+  static Bag<Long, Delivery> defineDoors(Rules rules, Keys<Long> doors, Bag<Long, Change> changes) {
     var deliveries = rules.bag(Delivery.class, doors, Delivery::door).inOrder();
     rules
         .rule("open door", deliveries)
@@ -30,5 +35,6 @@ public final class MeridianWithDoors extends ProgramWithDoors {
             delivery.changes().forEach(change -> out.emit(changes, change.packed()));
           }
         });
+    return deliveries;
   }
 }

@@ -15,6 +15,8 @@ import blackboard.api.OpenToWriters;
   Steer.Nothing.class,
   FeedTime.class,
   FeedEnd.class,
+  FeedMark.Raise.class,
+  Consignment.class,
   GrowthClaim.class
 })
 public abstract class ProgramWithDoors extends MeridianProgram {}

@@ -18,6 +18,6 @@ public final class TallMeridian extends MeridianProgram {
 
   @Override
   public void define(Rules rules) {
-    TieredMeridian.define(rules, new int[] {42, 12, 4, 4, 1, 1});
+    TieredMeridian.defineWithoutDoors(rules, new int[] {42, 12, 4, 4, 1, 1});
   }
 }

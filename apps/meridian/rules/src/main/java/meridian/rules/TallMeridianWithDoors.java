@@ -15,7 +15,6 @@ public final class TallMeridianWithDoors extends ProgramWithDoors {
 
   @Override
   public void define(Rules rules) {
-    Bag<Long, Change> changes = TieredMeridian.define(rules, new int[] {4, 36, 10, 8, 4, 1, 1});
-    MeridianWithDoors.defineDoors(rules, rules.ranged(DOOR_KEYS_END), changes);
+    MeridianWithDoors.define(rules, new int[] {4, 36, 10, 8, 4, 1, 1}, DOOR_KEYS_END);
   }
 }

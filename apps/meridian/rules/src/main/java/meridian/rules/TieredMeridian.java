@@ -37,10 +37,15 @@ public final class TieredMeridian extends MeridianProgram {
 
   @Override
   public void define(Rules rules) {
-    define(rules, shares());
+    defineWithoutDoors(rules, shares());
   }
 
-  static Bag<Long, Change> define(Rules rules, int[] shares) {
+  static void defineWithoutDoors(Rules rules, int[] shares) {
+    Meridian.Parts parts = define(rules, shares);
+    parts.feeds().define(rules, FeedRules.direct(parts.changes()));
+  }
+
+  static Meridian.Parts define(Rules rules, int[] shares) {
     Tiers tiers = rules.inTiers(shares);
     rules.pace(shares.length < TallMeridian.TIERS ? Meridian.PACE : TallMeridian.PACE);
     var numbers = rules.hashed(Long.class);
@@ -54,6 +59,6 @@ public final class TieredMeridian extends MeridianProgram {
             shares.length);
     Meridian.Parts parts = Meridian.define(rules, placing);
     tiers.joinWhile(parts.joiner());
-    return parts.changes();
+    return parts;
   }
 }
