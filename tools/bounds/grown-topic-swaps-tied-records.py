@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# A topic grows under a producer that places keys by a hash of its own. Each key has a
-# record before and one after that, with one timestamp. Passes if each key's tuples are in order.
-# CONTROL=1 dates the second records a millisecond later.
+# A topic grows under a producer that places keys by a hash of its own. Each key has a record
+# before and one after that. The producer pauses, as the manual advises, if only for a millisecond.
+# Passes if each key's tuples are in order. CONTROL=1 leaves the pause out, and shows the bound.
 
 import json
 from zlib import adler32
@@ -23,7 +23,7 @@ def main() -> bool:
     kafka.ask("create", "orders", 4)
     kafka.send("orders", records(4, millis, 1))
     kafka.ask("grow", "orders", 5)
-    kafka.send("orders", records(5, millis + 1 if CONTROL else millis, 2))
+    kafka.send("orders", records(5, millis if CONTROL else millis + 1, 2))
     connector("in", "orders")
     until("all is read", lambda: kafka.has_read(2 * len(KEYS), "orders"))
     tuples = [json.loads(line) for line in blackboard("read", "Order").splitlines()]
