@@ -160,7 +160,10 @@ class Rig:
         java = [JDK / "java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp"]
         jars = self.find_jars()
         self.java = [*java, f"{jars}:{self.folder}"]
-        self.brokers_java = [*java, self.find_jars(f"-Dkafka.version={version}") if version else jars]
+        self.brokers_java = [
+            *java,
+            self.find_jars(f"-Dkafka.version={version}") if version else jars,
+        ]
         plain, sasl, control = (f"127.0.0.1:{port}" for port in self.ports)
         settings = self.folder / "broker.properties"
         settings.write_text(

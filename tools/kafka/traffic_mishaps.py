@@ -308,7 +308,7 @@ class TwoWays(OwnRoads):
 
 
 def successor_splits_backlog(shared: Rig) -> None:
-    """A dead reader's last request blocked a way. With the next record it is too large to repeat."""
+    """A dead reader's last request blocked a way. With the next record it is too large."""
     roads = TwoWays(shared, "halved")
     rig, topic, others = roads.rig, "halved", "\\n2,forward,30" * 90
     was_open: list[bool] = []
@@ -336,7 +336,9 @@ def accepted_loss(shared: Rig) -> None:
     def join(name: int) -> Process:
         (port,) = free_ports(1)
         words = "--id", name, "--listen", f"127.0.0.1:{port}", "--data", rig.folder / f"node{name}"
-        return rig.spawn(f"node{name}", rig.home / "blackboard", "node", "--join", rig.cluster, *words)
+        return rig.spawn(
+            f"node{name}", rig.home / "blackboard", "node", "--join", rig.cluster, *words
+        )
 
     def succeeds(*words: object) -> str:
         try:

@@ -1,7 +1,5 @@
 package blackboard.topics;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
 import blackboard.topics.BrokerLine.Edge;
@@ -9,7 +7,9 @@ import blackboard.topics.RecordBatch.Gap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;

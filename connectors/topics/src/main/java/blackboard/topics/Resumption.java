@@ -157,8 +157,7 @@ record Resumption(
     long saved = savedBelow.applyAsLong(name);
     long done = Math.max(notedOffset(), saved);
     long origin = Math.min(done, inLog.map(it -> it.start().origin()).orElse(saved > 0 ? 0 : done));
-    long from =
-        inLog.filter(it -> it.start().isFor(purpose)).map(Bookmark::done).orElse(saved);
+    long from = inLog.filter(it -> it.start().isFor(purpose)).map(Bookmark::done).orElse(saved);
     boolean isLowering = inLog.filter(it -> done < it.done()).isPresent();
     List<Jump> jumps = inLog.map(it -> it.start().jumps()).orElse(List.of());
     List<FormerLog> formerLogs =

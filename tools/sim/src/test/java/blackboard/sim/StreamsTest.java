@@ -3,7 +3,6 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.FormatLevel;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
@@ -11,6 +10,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
 import blackboard.client.streams.Appender;
 import blackboard.client.streams.Drainer;
+import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

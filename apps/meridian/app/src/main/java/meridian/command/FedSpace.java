@@ -2,10 +2,10 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.topics.Purposes;
 import blackboard.topics.Cursor;
 import blackboard.topics.Destination;
 import blackboard.topics.OwnedPartition;
+import blackboard.topics.Purposes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

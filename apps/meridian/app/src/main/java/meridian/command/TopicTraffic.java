@@ -2,12 +2,12 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.topics.Purposes;
 import blackboard.net.Fatal;
 import blackboard.topics.Brokers;
 import blackboard.topics.Cursor;
 import blackboard.topics.GroupNote;
 import blackboard.topics.OwnedPartition;
+import blackboard.topics.Purposes;
 import blackboard.topics.RejectedTopic;
 import blackboard.topics.Source;
 import blackboard.topics.TopicOptions;

@@ -1,7 +1,5 @@
 package meridian.service;
 
-import meridian.index.MeridianSpace;
-import meridian.rules.FeedMark;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.web.HttpCall;
@@ -12,9 +10,10 @@ import blackboard.web.Routes;
 import blackboard.wire.access.Need;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import meridian.index.MeridianSpace;
 import meridian.rules.FeedEnd;
+import meridian.rules.FeedMark;
 
 /** Lets a topic's reader store where it starts, and learn where a restored space's backup ended. */
 public final class FeedEnds {

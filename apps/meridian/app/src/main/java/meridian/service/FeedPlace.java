@@ -3,23 +3,23 @@ package meridian.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import blackboard.client.AsyncSpace;
-import meridian.rules.Delivery;
-import meridian.rules.Consignment;
-import meridian.rules.Change;
-import java.util.stream.Stream;
-import java.util.Arrays;
 import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.index.MeridianSpace;
+import meridian.rules.Change;
+import meridian.rules.Consignment;
+import meridian.rules.Delivery;
 import meridian.rules.FeedEnd;
 import meridian.rules.Steer;
 
@@ -121,8 +121,10 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         });
   }
 
-  private CompletableFuture<Saved> consign(Writer.Saver saver, AsyncSpace keyed, List<Record> tuples) {
-    List<Change> changes = tuples.stream().flatMap(FeedPlace::changesIn).map(Change::packed).toList();
+  private CompletableFuture<Saved> consign(
+      Writer.Saver saver, AsyncSpace keyed, List<Record> tuples) {
+    List<Change> changes =
+        tuples.stream().flatMap(FeedPlace::changesIn).map(Change::packed).toList();
     // With no cell to name a map, the mark would move even if the next map must judge the rows.
     if (changes.isEmpty()) return saver.save(keyed, tuples);
     return saver

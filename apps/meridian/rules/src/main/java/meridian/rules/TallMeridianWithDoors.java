@@ -1,6 +1,5 @@
 package meridian.rules;
 
-import blackboard.api.Bag;
 import blackboard.api.Rules;
 
 /** {@link TallMeridian} behind a tier of {@linkplain MeridianWithDoors doors}. */

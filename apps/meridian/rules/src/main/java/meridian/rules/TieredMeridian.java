@@ -1,6 +1,5 @@
 package meridian.rules;
 
-import blackboard.api.Bag;
 import blackboard.api.Rules;
 import blackboard.api.Tiers;
 import java.util.function.IntUnaryOperator;
