@@ -38,7 +38,7 @@ class DamagedTextAndFilesTest {
   private Partitions partitions() {
     var directory = new MapCache(null, null, List.of("1"), _ -> {});
     directory.learn(RouterTest.map(1, List.of(SPEC)));
-    return new Partitions(null, random, null, directory, new Account(0), SPEC);
+    return new Partitions(null, random, null, directory, new Account(0), SPEC, false);
   }
 
   @Test
@@ -101,7 +101,7 @@ class DamagedTextAndFilesTest {
   void everyChangedByteAndEveryCutOfABackupIsNoticed() {
     var bytes = new ByteArrayOutputStream();
     var writer = new BackupFile.Writer(bytes, FormatLevel.NEWEST);
-    writer.add(new BackupFile.Head(SPEC, 3, new byte[20]));
+    writer.add(new BackupFile.Head(SPEC, 3, new byte[20], 0));
     writer.add(new BackupFile.Replicas(5));
     writer.add(
         new BackupFile.Contents(List.of(new Content.WaitingTuple(0, POSITION, new byte[9]))));

@@ -128,11 +128,6 @@ final class AccessCommand {
         throw new CommandException("no node has a token " + name + "; see 'access list'");
       }
       print("revoked " + name);
-      command
-          .commandLine()
-          .getErr()
-          .println(
-              "Every node has saved that. A service that reaches no node, and has no connection left, accepts the token until it does.");
     }
   }
 

@@ -120,6 +120,7 @@ final class NodeCommand implements Callable<Integer> {
     checkOptions();
     Optional<Credentials> credentials = credentialsOption.load();
     NodeLog log = logFile == null ? NodeLog.toStandardError() : NodeLog.toFile(logFile);
+    log.copyAuditLinesTo(data.resolve("audit.log"));
     credentials.ifPresent(it -> it.reportTo(log));
     Account memory = Account.forHeap(Runtime.getRuntime().maxMemory());
     Fatal.arm("blackboard");

@@ -70,7 +70,7 @@ final class Guard {
     }
     if (security.isPresent()) {
       String login = headers.get(HttpHeaderNames.AUTHORIZATION, "");
-      if (grant != null && !revoked && isAccepted(login)) return null;
+      if (grant != null && !revoked && isAccepted(login) && !keyring().lacksLease()) return null;
       HttpError refusal = logIn(login, channel, isAlone);
       return refusal == null || routes.needsNoToken(head) ? null : refusal;
     }

@@ -4,12 +4,29 @@ import blackboard.net.Credentials;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Grants;
 import blackboard.wire.access.Token;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The tokens that a server accepts. Any thread may use it. */
 public final class Keyring {
+  /**
+   * When a server's right to judge named tokens ends. Either clock ends it, since the monotonic one
+   * stands still while a machine is suspended.
+   */
+  public record Lease(long endNanos, long endEpochMillis) {
+    public static Lease fromNow(Duration time) {
+      return new Lease(
+          System.nanoTime() + time.toNanos(), System.currentTimeMillis() + time.toMillis());
+    }
+
+    boolean isOver() {
+      return System.nanoTime() - endNanos >= 0 || System.currentTimeMillis() >= endEpochMillis;
+    }
+  }
+
   /** The digest of the server's own token, if that is the owner's. */
   private final Optional<String> ownDigest;
 
@@ -18,6 +35,9 @@ public final class Keyring {
 
   private volatile Grants grants = Grants.UNKNOWN;
   private volatile Optional<String> learnedDigest = Optional.empty();
+
+  /** Null for a node, whose tokens are always the ones that it has saved. */
+  private volatile @Nullable Lease lease;
 
   private Keyring(Optional<String> ownersToken) {
     ownDigest = ownersToken.map(Token::digest);
@@ -50,8 +70,26 @@ public final class Keyring {
     guards.forEach(Guard::review);
   }
 
+  /** Lets it judge named tokens until then. */
+  public synchronized void renew(Lease next) {
+    Lease present = lease;
+    if (present == null || present.isOver() || next.endNanos - present.endNanos > 0) lease = next;
+  }
+
+  /** It leaves named tokens undecided until it has another lease. */
+  public synchronized void endLease() {
+    lease = new Lease(System.nanoTime(), 0);
+  }
+
+  boolean lacksLease() {
+    Lease present = lease;
+    return present != null && present.isOver();
+  }
+
   Grants.Verdict judge(String token) {
-    return isOwners(token) ? new Grants.Admitted(Grant.OWNER) : grants.judge(token);
+    if (isOwners(token)) return new Grants.Admitted(Grant.OWNER);
+    Grants.Verdict verdict = grants.judge(token);
+    return verdict instanceof Grants.Admitted && lacksLease() ? new Grants.Undecided() : verdict;
   }
 
   boolean isOwners(String token) {

@@ -109,6 +109,13 @@ public sealed interface Envelope {
   @Since(5)
   record Denied(long call, String reason) implements Envelope {}
 
+  /**
+   * All that one connection says: a service has given up its lease on the tokens. It counts even
+   * after a rejected login, since only the service and the administrators know its id.
+   */
+  @Since(7)
+  record ServiceLeft(long service) implements Envelope {}
+
   /** Whether this is a call that a node of that cluster must not serve. */
   default boolean isForeignTo(long own) {
     return switch (this) {
@@ -117,7 +124,15 @@ public sealed interface Envelope {
       case WhoSucceeds call -> call.cluster != own;
       case Onward call -> call.cluster != own;
       case ToNode call -> call.cluster != own && call.cluster != ANY_CLUSTER;
-      case Answer _, Redirect _, Unread _, Pushed _, Stranger _, Login _, Barred _, Denied _ ->
+      case Answer _,
+          Redirect _,
+          Unread _,
+          Pushed _,
+          Stranger _,
+          Login _,
+          Barred _,
+          Denied _,
+          ServiceLeft _ ->
           false;
     };
   }

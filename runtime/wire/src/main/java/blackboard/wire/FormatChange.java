@@ -10,6 +10,12 @@ public enum FormatChange {
   REFUSAL_CODES(7),
   /** A source's mark lists the records that it stands for. */
   LISTED_MARKS(7),
+  /** A service accepts named tokens only under a lease, which a node has saved. */
+  TOKEN_LEASES(7),
+  /** A node tells a leader that it calls for the role write, so the leader's program judges. */
+  CALLS_FOR_WRITERS(7),
+  /** Every drop marks a space's tokens, and a backup names its cluster. */
+  TOKENS_OF_DROPS(7),
   /** A program may refuse clients' writes of some tuples. */
   REFUSED_WRITES(7),
   /** A retried tuple has a mark, of which its task can learn. */

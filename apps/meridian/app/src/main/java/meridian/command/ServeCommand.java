@@ -3,6 +3,7 @@ package meridian.command;
 import blackboard.client.Blackboard;
 import blackboard.net.Fatal;
 import blackboard.web.AllowedOrigins;
+import blackboard.wire.control.NodeRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Option;
 /** Runs until its token ends or it is killed, which loses nothing. */
 @Command(name = "serve", description = "Serve routes, traffic and the map over HTTP.")
 public final class ServeCommand implements Callable<Integer> {
+  private static final int MOST_LEASE_SECONDS =
+      (int) (NodeRequest.ServiceBeat.MOST_LEASE_MILLIS / 1000);
+
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--port", paramLabel = "P", description = "0 for any. Default: ${DEFAULT-VALUE}.")
@@ -53,6 +57,13 @@ public final class ServeCommand implements Callable<Integer> {
       description =
           "Refuse a flood of traffic once answers trail it by this. Default: ${DEFAULT-VALUE}.")
   private long maxLag = Service.Options.USUAL_MAX_LAG.toSeconds();
+
+  @Option(
+      names = "--token-lease",
+      paramLabel = "SECONDS",
+      description =
+          "Accept named tokens for so long without reaching a node. Default: ${DEFAULT-VALUE}.")
+  private long tokenLease = Service.Options.USUAL_TOKEN_LEASE.toSeconds();
 
   @Option(
       names = "--region",
@@ -131,12 +142,14 @@ public final class ServeCommand implements Callable<Integer> {
             Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),
             cluster.credentials(),
             region(),
-            allowedOrigins());
+            allowedOrigins(),
+            Duration.ofSeconds(Flags.within("--token-lease", tokenLease, 10, MOST_LEASE_SECONDS)));
     options.credentials().ifPresent(it -> it.reportTo(log));
     Fatal.arm("meridian");
     var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, log, memory)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(service::giveUpTokens));
       System.out.println("Serving on " + service.url());
       throw new IOException(
           "the cluster no longer accepts this service (%s); start it with a new token"

@@ -74,7 +74,9 @@ public final class Service implements AutoCloseable {
       Duration maxLag,
       Optional<Credentials> credentials,
       Optional<Region> region,
-      AllowedOrigins origins) {
+      AllowedOrigins origins,
+      Duration tokenLease) {
+    public static final Duration USUAL_TOKEN_LEASE = Duration.ofHours(1);
     public static final Duration USUAL_MAX_LAG = Duration.ofSeconds(3);
 
     /** For a service that a command starts for its own use. */
@@ -89,7 +91,8 @@ public final class Service implements AutoCloseable {
           USUAL_MAX_LAG,
           Optional.empty(),
           Optional.empty(),
-          AllowedOrigins.NONE);
+          AllowedOrigins.NONE,
+          USUAL_TOKEN_LEASE);
     }
 
     public static long usualCacheBytes() {
@@ -172,7 +175,8 @@ public final class Service implements AutoCloseable {
     this.space = space;
     this.options = options;
     security = options.credentials().map(WebServer.Security::ofCluster);
-    tokens = security.map(it -> new TokenFeed(cluster.client(), it.keyring()));
+    tokens =
+        security.map(it -> new TokenFeed(cluster.client(), it.keyring(), options.tokenLease()));
     capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
     threads = new WebServer.Threads(options.threads(), capacity);
     link =
@@ -409,9 +413,14 @@ public final class Service implements AutoCloseable {
     return tokens.map(it -> it.ownTokenEnded).orElseGet(CompletableFuture::new);
   }
 
+  /** Accepts no more named tokens, and tells the nodes, so that no revocation waits for it. */
+  public void giveUpTokens() {
+    tokens.ifPresent(TokenFeed::close);
+  }
+
   @Override
   public void close() {
-    tokens.ifPresent(TokenFeed::close);
+    giveUpTokens();
     threads.close();
     origins.close();
     link.close();

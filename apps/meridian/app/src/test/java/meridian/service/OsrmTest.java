@@ -271,7 +271,8 @@ class OsrmTest {
             usual.maxLag(),
             usual.credentials(),
             Optional.of(Region.parse(part, Optional.empty(), 0)),
-            usual.origins());
+            usual.origins(),
+            Service.Options.USUAL_TOKEN_LEASE);
     return new Service(node.client(), "grid", options, _ -> {});
   }
 

@@ -266,6 +266,20 @@ class RolesTest {
     assertThat(doomed.inputReader().readAllAsString()).contains("revoked", "with a new token");
   }
 
+  @Test
+  void aServiceThatIsStoppedHoldsUpNoRevocation() throws Exception {
+    Process stopped =
+        launch(
+            "meridian serve --port 0 --threads 2 --warm-up 0 --credentials write --cluster "
+                + node);
+    textAfter("Serving on ", stopped);
+    access.add("brief", Role.READ, List.of("meridian"));
+    stopped.destroy();
+    stopped.waitFor();
+
+    assertThat(access.revoke("brief", Duration.ofMinutes(1))).isTrue();
+  }
+
   private static int statusAfter(List<Integer> passing, String token, String request)
       throws InterruptedException {
     while (true) {

@@ -73,6 +73,7 @@ public class ClientContext implements AutoCloseable {
   private final Router router;
   private final ControlCalls controlCalls;
   private final Map<Integer, OpenSpace> spaces = new HashMap<>();
+  private final Map<Integer, OpenSpace> writersSpaces = new HashMap<>();
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
@@ -101,6 +102,7 @@ public class ClientContext implements AutoCloseable {
 
   private void mapChanged(ClusterMap map) {
     links.learn(map);
+    writersSpaces.keySet().removeIf(id -> map.space(id).isEmpty());
     if (spaces.keySet().removeIf(id -> map.space(id).isEmpty())) router.forgetDroppedSpaces(map);
   }
 
@@ -195,10 +197,18 @@ public class ClientContext implements AutoCloseable {
   /** On the network's thread. */
   public OpenSpace open(SpaceSpec spec) {
     return spaces.computeIfAbsent(
+        spec.id(), _ -> new OpenSpace(this, partitions(spec, false), Optional.empty()));
+  }
+
+  /** The same for calls that the leaders are to judge as those of the role write. */
+  protected OpenSpace openForWriters(SpaceSpec spec) {
+    return writersSpaces.computeIfAbsent(
         spec.id(),
-        _ ->
-            new OpenSpace(
-                this, new Partitions(network, random, router, directory, readsMemory, spec)));
+        _ -> new OpenSpace(this, partitions(spec, true), Optional.of(open(spec).downloaded)));
+  }
+
+  private Partitions partitions(SpaceSpec spec, boolean isForWriters) {
+    return new Partitions(network, random, router, directory, readsMemory, spec, isForWriters);
   }
 
   /** What the cluster holds about a space. Only the control group can say that there is none. */

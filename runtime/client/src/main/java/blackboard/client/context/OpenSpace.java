@@ -8,6 +8,7 @@ import blackboard.client.transport.RevisionWait;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.writes.CallOrder;
 import blackboard.client.writes.Writes;
+import java.util.Optional;
 
 /** What one client keeps about one space, whichever classes its callers use for the tuples. */
 public final class OpenSpace {
@@ -27,7 +28,7 @@ public final class OpenSpace {
   /** Up to this revision, no keyed call can repeat one of 0.3.0 that has moved. On the loop. */
   public int noOldCallsUpTo = 1;
 
-  OpenSpace(ClientContext client, Partitions partitions) {
+  OpenSpace(ClientContext client, Partitions partitions, Optional<ProgramCopy> shared) {
     this.client = client;
     this.partitions = partitions;
     this.order = new CallOrder(partitions.network);
@@ -36,8 +37,9 @@ public final class OpenSpace {
     this.hints = new Hints(partitions, reads);
     this.watches = new Watches(partitions);
     this.downloaded =
-        new ProgramCopy(
-            client::download, () -> client.onLoop(() -> RevisionWait.running(partitions)));
+        shared.orElseGet(() ->
+            new ProgramCopy(
+                client::download, () -> client.onLoop(() -> RevisionWait.running(partitions))));
     this.past = new PastPrograms(client, partitions);
   }
 }

@@ -527,6 +527,7 @@ public final class NodeConnections {
             Envelope.ToNode _,
             Envelope.WhoSucceeds _,
             Envelope.Login _,
+            Envelope.ServiceLeft _,
             Envelope.Onward _ ->
             fail("it sent a call instead of an answer");
       }

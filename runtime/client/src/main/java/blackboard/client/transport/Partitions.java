@@ -3,6 +3,7 @@ package blackboard.client.transport;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.program.Layout;
+import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
@@ -54,6 +55,7 @@ public final class Partitions {
   private final Key orderedSession;
   private final CallCoalescer convoy;
   private final OpenReads openReads;
+  private final boolean isForWriters;
 
   /** The sequence numbers of changes that have not ended, by partition. */
   private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
@@ -70,7 +72,9 @@ public final class Partitions {
       Router router,
       MapCache directory,
       Account readsMemory,
-      SpaceSpec spec) {
+      SpaceSpec spec,
+      boolean isForWriters) {
+    this.isForWriters = isForWriters;
     openReads = new OpenReads(network, readsMemory);
     this.network = network;
     this.random = random;
@@ -383,7 +387,10 @@ public final class Partitions {
   }
 
   private RequestId id(Key of, long sequence, long doneBelow, long ageMillis) {
-    return new RequestId(of, sequence, doneBelow, ageMillis, Optional.empty(), savedRevision());
+    boolean saysWriter =
+        isForWriters && directory.known().orElseThrow().level().has(FormatChange.CALLS_FOR_WRITERS);
+    return new RequestId(
+        of, sequence, doneBelow, ageMillis, Optional.empty(), savedRevision(), saysWriter);
   }
 
   /** The newest revision in this client's map, or 0. */

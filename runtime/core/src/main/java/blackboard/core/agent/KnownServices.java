@@ -1,14 +1,16 @@
 package blackboard.core.agent;
 
 import blackboard.core.machine.Caller;
+import blackboard.wire.FormatChange;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The services that judge tokens themselves, so that a revocation can wait for them. A process that
- * ends closes its connection. One that is paused or cut off does not, and so stays on the list.
+ * The services that judge tokens themselves and take no lease, as before {@link
+ * FormatChange#TOKEN_LEASES}. Each stays on the list until its connection ends.
  */
 final class KnownServices {
   private record Word(Caller caller, NodeRequest.ServiceBeat beat) {}
@@ -19,14 +21,13 @@ final class KnownServices {
     if (byConnection.put(caller.connection(), new Word(caller, beat)) == null) forgetEnded();
   }
 
-  NodeReply.Services list() {
+  List<NodeReply.Service> list() {
     forgetEnded();
-    return new NodeReply.Services(
-        byConnection.values().stream()
-            .map(it ->
-                new NodeReply.Service(
-                    it.beat.service(), it.caller.connection().toString(), it.beat.have()))
-            .toList());
+    return byConnection.values().stream()
+        .map(it ->
+            new NodeReply.Service(
+                it.beat.service(), it.caller.connection().toString(), it.beat.have(), 0, false))
+        .toList();
   }
 
   private void forgetEnded() {

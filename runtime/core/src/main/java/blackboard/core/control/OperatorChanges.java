@@ -2,6 +2,7 @@ package blackboard.core.control;
 
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
+import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grant;
 import blackboard.wire.control.ClusterMap;
@@ -44,7 +45,8 @@ public final class OperatorChanges {
     return switch (change) {
       case ControlRequest.CreateSpace create -> {
         Outcome created = create(create, create.name(), draft, loads);
-        TokenChanges.spaceCreated(create.name(), caller, draft);
+        if (create.keepsTokens()) TokenChanges.spaceRestored(create.name(), draft);
+        else TokenChanges.spaceCreated(create.name(), caller, draft);
         yield created;
       }
       case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
@@ -157,6 +159,10 @@ public final class OperatorChanges {
         throw new ControlRefusal(
             Why.CONFLICT, "a node has joined meanwhile; run this command again");
       }
+      if (raise.level().has(FormatChange.TOKENS_OF_DROPS)
+          && !draft.map().level().has(FormatChange.TOKENS_OF_DROPS)) {
+        TokenChanges.markEarlierDrops(draft);
+      }
       draft.edit(new MapDelta.RaiseLevel(raise.level()));
     }
     return done(draft);
@@ -207,7 +213,9 @@ public final class OperatorChanges {
           Why.CONFLICT, "space " + name + " has changed meanwhile, so it stays");
     }
     spendVersions(spec, draft);
-    if (!retire.isReplacement()) TokenChanges.spaceDropped(name, draft);
+    if (!retire.isReplacement() || draft.map().level().has(FormatChange.TOKENS_OF_DROPS)) {
+      TokenChanges.spaceDropped(name, draft);
+    }
     List<Roll.Holders> holders =
         draft.map().space(space).orElseThrow().partitions().stream()
             .map(at -> new Roll.Holders(at.holders().stream().sorted().toList(), harmless(at)))

@@ -127,6 +127,7 @@ final class Clients {
         || envelope instanceof Unread
         || envelope instanceof Envelope.Stranger
         || envelope instanceof Envelope.Login
+        || envelope instanceof Envelope.ServiceLeft
         || envelope instanceof Envelope.Barred
         || envelope instanceof Envelope.Denied
         || envelope instanceof Envelope.Pushed) {

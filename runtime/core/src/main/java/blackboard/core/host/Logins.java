@@ -59,11 +59,19 @@ final class Logins {
 
   /**
    * Looks at a frame from a connection that has made no call yet, and says whether that is dealt
-   * with: it was a login, or should have been one.
+   * with: it was a login or a service's goodbye, or should have been a login.
    */
   boolean opens(Connection from, ByteBuffer frame) {
-    if (rejected.contains(from)) return true;
-    Envelope.Login opening = loginIn(frame);
+    Envelope small = smallEnvelope(frame);
+    if (small instanceof Envelope.ServiceLeft(long service)) {
+      owner.serviceLeft(service);
+      close(from);
+      return true;
+    } else if (rejected.contains(from)) {
+      from.setReading(false);
+      return true;
+    }
+    Envelope.Login opening = small instanceof Envelope.Login login ? login : null;
     boolean isLoggedIn = byConnection.containsKey(from);
     if (opening == null && (isLoggedIn || from.isMember())) return false;
     if (opening == null || isLoggedIn) {
@@ -74,12 +82,9 @@ final class Logins {
     return true;
   }
 
-  private static Envelope.@Nullable Login loginIn(ByteBuffer frame) {
+  private static @Nullable Envelope smallEnvelope(ByteBuffer frame) {
     try {
-      return frame.remaining() <= MOST_LOGIN_BYTES
-              && Codec.of(Envelope.class).decode(frame) instanceof Envelope.Login opening
-          ? opening
-          : null;
+      return frame.remaining() <= MOST_LOGIN_BYTES ? Codec.of(Envelope.class).decode(frame) : null;
     } catch (MalformedException _) {
       return null;
     }
@@ -97,7 +102,6 @@ final class Logins {
       case Grants.Rejected(String reason) -> {
         bar(from, reason);
         rejected.add(from);
-        from.setReading(false);
         loop.schedule(LINGER_MILLIS, () -> close(from));
       }
     }

@@ -81,6 +81,7 @@ final class NodeCalls {
       }
       case Envelope.Unread _,
           Envelope.Login _,
+          Envelope.ServiceLeft _,
           Envelope.Barred _,
           Envelope.Denied _,
           Envelope.Pushed _,

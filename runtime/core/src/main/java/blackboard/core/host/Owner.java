@@ -88,4 +88,7 @@ public interface Owner extends Peers {
   default void ask(int node, NodeRequest request, Consumer<NodeReply> then) {
     then.accept(new NodeReply.Refused("this node makes no calls"));
   }
+
+  /** A service has given up its lease on the tokens. */
+  default void serviceLeft(long service) {}
 }

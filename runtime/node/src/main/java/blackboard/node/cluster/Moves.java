@@ -5,6 +5,7 @@ import blackboard.core.health.LossAcceptance;
 import blackboard.core.health.Removal;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Group;
+import blackboard.wire.access.Grant;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Takes nodes out of a cluster, and waits for moves. A command states its wish once and then only
@@ -326,7 +328,12 @@ final class Moves {
         && !told.contains(Group.CONTROL)
         && !health.map().tokens().isEmpty()) {
       progress.accept(
-          "a revocation that every remaining data folder missed is lost; check 'access list'");
+          "a revocation that every remaining data folder missed is lost; these tokens hold: "
+              + health.map().tokens().stream()
+                  .map(Grant::name)
+                  .sorted()
+                  .collect(Collectors.joining(", "))
+              + ". Check 'access list'");
     }
     told.addAll(removal.waitingGroups());
     var abandon = removal.word(health, nodes);

@@ -68,6 +68,12 @@ public final class BackupCommands {
         description = "3, or 5 to outlive any two nodes. Default: as many as it had.")
     private @Nullable Integer replicas;
 
+    @Option(
+        names = "--keep-tokens",
+        negatable = true,
+        description = "Whether the tokens of a dropped space of that name hold for this one.")
+    private @Nullable Boolean keepsTokens;
+
     @Parameters(paramLabel = "FILE", description = "From 'blackboard backup'.")
     private Path file;
 
@@ -78,7 +84,11 @@ public final class BackupCommands {
       try (Blackboard connection = cluster.connect()) {
         var wishes =
             new Restore.Wishes(
-                name, given(partitions), given(replicas), command.commandLine().getErr()::println);
+                name,
+                given(partitions),
+                given(replicas),
+                Optional.ofNullable(keepsTokens),
+                command.commandLine().getErr()::println);
         return report(command, Restore.from(file, connection, wishes));
       }
     }

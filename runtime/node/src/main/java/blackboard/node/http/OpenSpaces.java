@@ -10,6 +10,7 @@ import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.node.data.TupleJson;
 import blackboard.wire.access.Grant;
+import blackboard.wire.access.Role;
 import blackboard.wire.control.ClusterMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +29,11 @@ import java.util.function.Supplier;
 final class OpenSpaces {
   record Open(AsyncSpace space, TupleJson json, SpaceInfo spec) {}
 
+  /** The node calls as the cluster's owner, so it tells the leaders of a caller who is less. */
+  private record Name(String space, boolean isForWriters) {}
+
   private final Client client;
-  private final Map<String, Open> byName = new ConcurrentHashMap<>();
+  private final Map<Name, Open> byName = new ConcurrentHashMap<>();
   private volatile Supplier<Optional<ClusterMap>> nodesMap = Optional::empty;
 
   OpenSpaces(Client client) {
@@ -54,7 +58,8 @@ final class OpenSpaces {
    * made again if the cluster has a newer program, or another space of that name.
    */
   <T> CompletableFuture<T> use(
-      String name, Grant grant, Executor thread, Function<Open, CompletableFuture<T>> work) {
+      String space, Grant grant, Executor thread, Function<Open, CompletableFuture<T>> work) {
+    var name = new Name(space, grant.role() == Role.WRITE);
     Function<Open, CompletableFuture<T>> request = open -> work.apply(admitted(grant, open));
     return open(name, thread)
         .thenCompose(open ->
@@ -106,16 +111,15 @@ final class OpenSpaces {
   }
 
   /** Completes at once, or else on the given thread: what follows runs the program's code. */
-  private CompletableFuture<Open> open(String name, Executor thread) {
+  private CompletableFuture<Open> open(Name name, Executor thread) {
     Open known = byName.get(name);
     if (known != null && isCurrent(known)) return completedFuture(known);
     byName.values().removeIf(open -> !isCurrent(open));
     return load(name, thread);
   }
 
-  private CompletableFuture<Open> load(String name, Executor thread) {
-    return client
-        .space(name)
+  private CompletableFuture<Open> load(Name name, Executor thread) {
+    return (name.isForWriters() ? client.spaceForWriters(name.space()) : client.space(name.space()))
         .thenApplyAsync(
             space -> {
               var open = new Open(space, new TupleJson(space), space.spec());

@@ -87,8 +87,8 @@ record SpaceCall(HttpCall call, AsyncSpace space, TupleJson json, Executor worke
   }
 
   /**
-   * Holds the caller to the program's limit on writers. Leaders cannot, since a node calls them as
-   * the cluster's owner.
+   * Holds the caller to the program's limit on writers. The leaders do so too, by the program that
+   * they run, but one caller's write may share its request with others'.
    */
   void requireAdminUnless(Predicate<WritersLimit> allows) {
     Grant grant = call.grant().orElseThrow();

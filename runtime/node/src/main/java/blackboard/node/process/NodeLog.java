@@ -2,9 +2,12 @@ package blackboard.node.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.DSYNC;
 
 import blackboard.net.Fatal;
 import blackboard.net.UsersFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A node's log for people: one line an event, with the time. Lines are written by a thread of their
@@ -38,6 +42,7 @@ public final class NodeLog implements Consumer<String> {
   private final PrintStream out;
   private final Runnable sync;
   private final Optional<Path> file;
+  private volatile Optional<NodeLog> auditCopy = Optional.empty();
   private final Pool writer = new Pool("log", 1, Fatal::failed);
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger dropped = new AtomicInteger();
@@ -65,6 +70,27 @@ public final class NodeLog implements Consumer<String> {
     syncWithName(file);
     return new NodeLog(
         new PrintStream(stream, true, UTF_8), () -> sync(descriptor), Optional.of(file));
+  }
+
+  /**
+   * Also keeps the audit lines in a file, since the log may be a pipe, which nobody can sync. The
+   * file is made at the first line, and has a thread of its own, which a full pipe cannot hold up.
+   */
+  public void copyAuditLinesTo(Path copy) {
+    var appending =
+        new ByteArrayOutputStream() {
+          @Override
+          public void flush() throws IOException {
+            if (size() == 0) return;
+            boolean isNew = !Files.exists(copy);
+            UsersFiles.createPrivate(copy);
+            Files.write(copy, toByteArray(), APPEND, DSYNC);
+            reset();
+            if (isNew) syncWithName(copy);
+          }
+        };
+    var lines = new PrintStream(appending, false, UTF_8);
+    auditCopy = Optional.of(new NodeLog(lines, lines::flush, Optional.of(copy)));
   }
 
   private static void sync(FileDescriptor descriptor) {
@@ -96,6 +122,7 @@ public final class NodeLog implements Consumer<String> {
   @Override
   public void accept(String message) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    if (message.startsWith(AUDIT)) auditCopy.ifPresent(it -> it.accept(message));
     if (waiting.get() < MAX_WAITING || message.startsWith(AUDIT)) {
       waiting.incrementAndGet();
       int before = dropped.getAndSet(0);
@@ -117,7 +144,14 @@ public final class NodeLog implements Consumer<String> {
     var _ = written().thenRun(job);
   }
 
-  private CompletableFuture<Boolean> written() {
+  private CompletableFuture<?> written() {
+    return CompletableFuture.allOf(
+        Stream.concat(Stream.of(this), auditCopy.stream())
+            .map(NodeLog::ownWritten)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Boolean> ownWritten() {
     if (!overdue.isDone()) return CompletableFuture.completedFuture(false);
     var reached = new CompletableFuture<Boolean>();
     writer.execute(() -> reached.complete(true));

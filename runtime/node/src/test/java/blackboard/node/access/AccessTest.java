@@ -5,7 +5,11 @@ import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import blackboard.api.OpenToWriters;
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.Access;
+import blackboard.client.AsyncSpace;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
@@ -295,7 +299,6 @@ class AccessTest {
 
       Ran revoked = cluster.run(OWNER, "access revoke leaver");
       assertThat(revoked.out()).contains("revoked leaver");
-      assertThat(revoked.err()).contains("A service that reaches no node");
 
       for (var wait : waits) {
         assertThat(Futures.cause(catchThrowable(() -> wait.get(1, TimeUnit.MINUTES))))
@@ -321,14 +324,16 @@ class AccessTest {
     cluster.add("stale", "--role read --all-spaces");
     try (Blackboard ending = cluster.connect("read");
         Blackboard late = cluster.connect("read")) {
-      late.client().node(cluster.address(1), new NodeRequest.ServiceBeat(1, 1)).join();
+      late.client().node(cluster.address(1), new NodeRequest.ServiceBeat(1, 1, 0)).join();
       assertThat(catchThrowable(() -> access.revoke("stale", Duration.ofSeconds(2))))
           .isInstanceOf(BlackboardException.Unknown.class)
           .hasMessageContaining("have not confirmed it");
 
-      late.client().node(cluster.address(2), new NodeRequest.ServiceBeat(1, Long.MAX_VALUE)).join();
+      late.client()
+          .node(cluster.address(2), new NodeRequest.ServiceBeat(1, Long.MAX_VALUE, 0))
+          .join();
       assertThat(access.revoke("stale", LONG)).isFalse();
-      ending.client().node(cluster.address(1), new NodeRequest.ServiceBeat(2, 1)).join();
+      ending.client().node(cluster.address(1), new NodeRequest.ServiceBeat(2, 1, 0)).join();
     }
     assertThat(access.revoke("stale", LONG)).isFalse();
   }
@@ -403,6 +408,62 @@ class AccessTest {
     assertThat(takeAfterRestoreBy.applyAsInt("landlord")).isEqualTo(200);
     assertThat(takeAfterRestoreBy.applyAsInt(OWNER)).isEqualTo(401);
     assertThat(cluster.log).anyMatch(it -> it.contains("the token lodger was for a dropped space"));
+  }
+
+  @Test
+  void aRestoreAsksWhetherAnEarlierNamesakesBackupIsForTheLastOnesTokens() {
+    remake("shared", cluster.owner);
+    Path backup = folder.resolve("shared.backup");
+    assertThat(cluster.run(OWNER, "backup --space shared " + backup).exit()).isZero();
+    cluster.owner.drop("shared");
+    remake("shared", cluster.owner);
+    String second = cluster.add("second", "--role write --space shared");
+    cluster.owner.drop("shared");
+
+    assertThat(cluster.run(OWNER, "restore " + backup).err()).contains("(second)", "--keep-tokens");
+    assertThat(cluster.owner.find("shared")).isEmpty();
+
+    assertThat(cluster.run(OWNER, "restore --keep-tokens " + backup).exit()).isZero();
+    new Access(cluster.owner.client()).revoke("nobody", LONG);
+    assertThat(takeFrom("shared", second)).isEqualTo(200);
+
+    cluster.owner.drop("shared");
+    assertThat(cluster.run(OWNER, "restore --no-keep-tokens " + backup).exit()).isZero();
+    new Access(cluster.owner.client()).revoke("nobody", LONG);
+    assertThat(takeFrom("shared", second)).isEqualTo(401);
+  }
+
+  @Test
+  void aSpaceThatWasDroppedToBeReplacedLeavesNoTokensToAnotherCallersDeploy() {
+    remake("left", cluster.owner);
+    String former = cluster.add("former", "--role write --space left");
+    try (Blackboard replacer = cluster.connect(OWNER)) {
+      replacer.dropIfUnchanged(replacer.find("left").orElseThrow());
+    }
+    remake("left", cluster.owner);
+
+    assertThat(takeFrom("left", former)).isEqualTo(401);
+  }
+
+  /** Lets the role write write notes, and take nothing. */
+  @OpenToWriters(Note.class)
+  public static final class Letterbox implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Note.class, rules.hashed(Long.class), Note::id);
+    }
+  }
+
+  /** A node that has missed the deploy would not refuse such a call itself. */
+  @Test
+  void aLeaderHoldsANodesCallForAWriterToItsOwnProgram() {
+    cluster.owner.deploy("box", Letterbox.class, Deployment.withPartitions(1));
+    AsyncSpace forWriter = cluster.owner.client().spaceForWriters("box").join();
+
+    forWriter.write(new Note(1, "in")).join();
+    assertForbidden(
+        Futures.cause(catchThrowable(() -> forWriter.take(NOTES, 1, Duration.ZERO).join())));
+    assertThat(cluster.owner.space("box").take(NOTES)).isPresent();
   }
 
   /** Returns once every node knows the new space. */

@@ -36,6 +36,26 @@ class NodeLogTest {
   }
 
   @Test
+  void auditLinesReachTheirCopyPastALogThatIsStuck(@TempDir Path folder) throws Exception {
+    var pipe = new CompletableFuture<Boolean>();
+    var log =
+        new NodeLog(new PrintStream(new ByteArrayOutputStream()), pipe::join, Optional.empty());
+    Path copy = folder.resolve("audit.log");
+    log.copyAuditLinesTo(copy);
+    log.accept("noise");
+    log.flush();
+    assertThat(copy).doesNotExist();
+
+    log.accept("audit: first");
+    log.accept("audit: second");
+    while (!Files.exists(copy) || lastWords(copy).count() < 2) {
+      Thread.sleep(10);
+    }
+    assertThat(lastWords(copy)).containsExactly("first", "second");
+    pipe.complete(true);
+  }
+
+  @Test
   void everyAuditLineIsSyncedHoweverManyWait() {
     var out = new ByteArrayOutputStream();
     var disk = new CompletableFuture<Boolean>();

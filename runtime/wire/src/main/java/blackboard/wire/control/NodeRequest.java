@@ -154,9 +154,12 @@ public sealed interface NodeRequest {
    *
    * @param service drawn at random by its process
    * @param have the version of the map that it judges by
+   * @param leaseMillis how long it would go on doing that without hearing from any node
    */
   @Since(6)
-  record ServiceBeat(long service, long have) implements NodeRequest {}
+  record ServiceBeat(long service, long have, @Since(7) long leaseMillis) implements NodeRequest {
+    public static final long MOST_LEASE_MILLIS = 7 * 24 * 3_600_000L;
+  }
 
   /** Gets {@link NodeReply.Services}. */
   @Since(6)

@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import blackboard.wire.codec.Since;
 import java.util.Optional;
 
 /**
@@ -14,6 +15,7 @@ import java.util.Optional;
  *     long it was on its way and so sets its {@link #endMillis}. Only a caller that hands it over
  *     directly may leave that out.
  * @param revision the newest revision of the program that the client knows of, or 0
+ * @param isForWriter whether a node sends it for a caller that has only the role write
  */
 public record RequestId(
     Key session,
@@ -21,7 +23,8 @@ public record RequestId(
     long doneBelow,
     long ageMillis,
     Optional<Moment> sentAfter,
-    int revision) {
+    int revision,
+    @Since(7) boolean isForWriter) {
 
   /** A reading of a leader's clock. Each leader has its own, so it names the term. */
   public record Moment(long term, long millis) {
@@ -56,12 +59,23 @@ public record RequestId(
 
   /** The same id for a copy that is sent after this moment. */
   public RequestId after(Moment moment) {
-    return new RequestId(session, sequence, doneBelow, ageMillis, Optional.of(moment), revision);
+    return new RequestId(
+        session, sequence, doneBelow, ageMillis, Optional.of(moment), revision, isForWriter);
   }
 
   /** The same id for a copy that names this revision. */
   public RequestId atRevision(int other) {
-    return new RequestId(session, sequence, doneBelow, ageMillis, sentAfter, other);
+    return new RequestId(session, sequence, doneBelow, ageMillis, sentAfter, other, isForWriter);
+  }
+
+  public RequestId(
+      Key session,
+      long sequence,
+      long doneBelow,
+      long ageMillis,
+      Optional<Moment> sentAfter,
+      int revision) {
+    this(session, sequence, doneBelow, ageMillis, sentAfter, revision, false);
   }
 
   public RequestId(Key session, long sequence, long doneBelow, long ageMillis) {
