@@ -1,12 +1,27 @@
-# What a revocation cannot reach
+# What a revocation can reach
 
-Two scripts show a revoked token at work. In both, the process that accepts it has exactly the same memory and disk as if the token had never been revoked. So it can refuse that token only by refusing good ones too.
+## The problem
 
-| Case | The only safe rule | Why not |
-|---|---|---|
-| A service hears from no node. | Refuse all named tokens after some silence. | `stale=ok` exists to answer during such a silence. |
-| A loss is accepted, and every remaining folder missed the revocation. | End all named tokens with the loss. | Every application would stay locked out after the cluster is back, until each has a new token. And `access revoke` had exited with 1, unless the folders are old copies. |
+A service judges tokens by its own copy, so that `stale=ok` answers while no node does. One that hears from nobody has the same memory as if the token had never been revoked. `access revoke` therefore has to know of every such service.
 
-A stored list of services would never shrink. So the command waits only for [those that still have a connection](bugs/revoked-token-works-at-service.md).
+## Options
 
-So the commands now say what they know. `access revoke` says that every node has saved the revocation, and what that leaves out. A command that accepts the control group's loss tells the operator to check `access list`.
+| Option | Why not, or what it costs |
+|---|---|
+| Name the services that have a connection (0.6.0) | A node's restart forgot them, and the command reported success while the token worked. A dead machine was named for up to two hours. I had argued then that a stored list would never shrink; a lease shrinks it. |
+| Refuse named tokens after a few seconds of silence | It ends `stale=ok` in the outage that it is for. |
+| List the services in the cluster map | Only the control leader could then renew a lease: a renewal by any other node can cross the leader's decision that it has lapsed. Services would refuse tokens in a long outage of that group, and could not start in one. |
+| A lease from any node, which saves it first (chosen) | A service that is killed is named until its lease ends, an hour by default. An outage of all nodes for longer ends named tokens at the services. |
+
+`access revoke` has always needed an answer from every member, so a list on any one disk is enough. The control group's nodes grant the leases, and each copies the others' lists when it starts or joins the group. So wiping or replacing them in turn loses none.
+
+## Traps
+
+- A closed connection is no goodbye, since a client closes those to a node that it has given up. The goodbye is a frame of its own, and counts after a rejected login: otherwise revoking a service's own token would name that service for an hour.
+- A service whose lease has lapsed was not waited for. If its next beat got a lease before its next map came, it would accept the revoked token for a moment. So a new lease needs the node's own map.
+- The lease is checked at each request, and by both clocks. A timer would come too late after a pause, and the monotonic clock stops while a machine is suspended.
+- A node that once granted a lease may never hear the goodbye. So the goodbye stays listed, and any node's word that the service has left or has heard is enough.
+
+## An accepted loss
+
+[No system can keep a revocation](bounds/an-accepted-loss-undoes-revocations.md) that every remaining folder has missed.

@@ -1,6 +1,6 @@
 # A dropped space's tokens hold for an earlier namesake's backup
 
-**This is open.** `tools/known-issues/restored-namesake-keeps-tokens.py` shows it. It was **found** by a model, as what [an earlier fix](restored-stranger-keeps-tokens.md) left.
+It was **found** by a model, as what [an earlier fix](restored-stranger-keeps-tokens.md) left.
 
 **It shows** when a name passes from one team to another, the second team's space is dropped, and the first team's backup is restored. The second team's token takes those tuples.
 
@@ -13,3 +13,7 @@ The old bug takes an administrator who restores another team's data under a name
 **Rejected.** Keeping tokens only for a backup of the very space that was dropped would lock everyone out at a second restore.
 
 **Not tried.** A space could carry a lineage that its backups keep and its tokens name. That changes three formats, and would also tell another cluster's backup apart.
+
+**The fix that stands** asks. A backup now names its cluster, and a space's first version tells it from the other spaces of its name. So a backup of the space that was dropped last is known, and keeps the tokens. For any other of that name the restore is refused, naming the tokens, until the operator says which way. Both recoveries above now cost a flag, and end nothing silently.
+The client asks, since an administrator who may restore may also answer. `dropIfUnchanged` marks the tokens too, and the connection that called it passes them on with its deploy. A loader that dies between the two loses them, which is the safe side.
+`AccessTest.aRestoreAsks…` and `aSpaceThatWasDroppedToBeReplaced…` test it.

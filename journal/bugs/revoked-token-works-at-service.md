@@ -13,3 +13,5 @@
 **Test.** `AccessTest.aRevocationNamesASilentServiceUntilThatHasHeardOrEnded`.
 
 **On the way.** A service is forgotten once all its connections have ended, as when the nodes restart while it is cut off. That stays open, as the known issue `revoked-token-works-at-service`. To close it, a service would have to refuse all tokens after some silence, which [ends `stale=ok`](../limits-of-a-revocation.md).
+
+**Since then,** [a lease](../limits-of-a-revocation.md) has ended what that left. `ServiceLeasesTest`, `KeyringTest` and `RolesTest` test it.

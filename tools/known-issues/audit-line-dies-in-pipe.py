@@ -20,7 +20,7 @@ def trial(c: Cluster) -> bool:
     until(lambda: c.call(c.web(1), "GET", "/ready", verify=False)[0] == 200, 90, "the node")
 
     def is_recorded(change: str) -> bool:
-        lines = [line for it in c.dir.glob("*.txt") for line in it.read_text().splitlines()]
+        lines = [line for it in [*c.dir.glob("*.txt"), *c.dir.glob("data1/audit.log")] for line in it.read_text().splitlines()]
         return any("audit" in it and change in it and "visitor" in it for it in lines)
 
     c.add("visitor", "read")

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.util.Map;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +43,7 @@ class ServiceLeasesTest {
     lease();
     SimNode emptied = script.cluster.node(2);
     emptied.kill();
-    emptied.wipe();
+    emptied.disk.restore(Map.of());
     emptied.start();
     script.runFor(20 * SECONDS);
 

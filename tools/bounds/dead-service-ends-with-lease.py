@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # The machine of a Meridian service dies, so nothing closes its connections. `access revoke` must
-# stop waiting for it within 90 s. CONTROL=1 kills only the process.
+# name it during its lease of 40 s, and not afterwards. CONTROL=1 kills only the process.
 
 import re
 import shutil
@@ -28,7 +28,7 @@ def trial(c: Cluster) -> bool:
     c.run("meridian", "load", c.examples / "town.osm", "--partitions", 2)
     token, own = c.token(c.add("app", "read", "meridian")), c.add("service", "write", "meridian")
     shutil.copy(c.keys / "https.p12", own)
-    c.serve(own, "--warm-up", 0)
+    c.serve(own, "--warm-up", 0, "--token-lease", 40)
     service = c.procs[-1]
     time.sleep(2)
 
@@ -37,7 +37,10 @@ def trial(c: Cluster) -> bool:
         silence_connections(service.pid, c.address(1))
     service.kill()
     service.wait()
-    time.sleep(0 if CONTROL else 90)
+    c.add("early", "read", "meridian")
+    if show("in the lease", c.bb("access", "revoke", "early", check=False)).returncode == 0:
+        return True
+    time.sleep(42)
     revoke = show("access revoke", c.bb("access", "revoke", "app", check=False))
     status = c.call(c.web(1), "GET", "/v1/spaces/meridian", token)[0]
     need(status == 401, f"the revoked token gets {status}")

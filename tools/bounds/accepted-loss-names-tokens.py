@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A token is revoked while node 3 is down. The other two lose their disks, and the loss is accepted.
-# CONTROL=1 revokes the token while node 3 is up.
+# The command must name the token, which holds again. CONTROL=1 revokes it while node 3 is up.
 
 import shutil
 import signal
@@ -29,12 +29,19 @@ def trial(c: Cluster) -> bool:
     c.start(3)
     c.ready(3, "/health")
     removal = ("cluster", "remove", *ids.values(), "--accept-data-loss")
-    until(lambda: show("the removal", c.bb(*removal, check=False)).returncode == 0, 60, "removal")
+    said: list[str] = []
+
+    def remove() -> bool:
+        done = show("the removal", c.bb(*removal, check=False))
+        said.append(done.said)
+        return done.returncode == 0
+
+    until(remove, 60, "removal")
     c.ready(3)
     until(lambda: answer(3) == 200, 10)
     status = show("the revoked token gets", answer(3))
     need(status in (200, 401), "no answer")
-    return status == 200
+    return status == 200 and (CONTROL or "visitor" not in "".join(said))
 
 
 main(trial)
