@@ -120,7 +120,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
 - [Status names bad links and stalled runs](status-tells-the-truth.md)
 - [Named tokens](named-tokens.md)
-- [What a revocation cannot reach](limits-of-a-revocation.md)
+- [What a revocation can reach](limits-of-a-revocation.md)
 - [Reloading certificates](reloading-certificates.md)
 - [A thousand nodes under churn](a-thousand-nodes-under-churn.md)
 - [Nodes that all start alike](creating-a-cluster.md)

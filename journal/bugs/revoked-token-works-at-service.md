@@ -1,4 +1,4 @@
-# `access revoke` succeeded although a service had not heard (mended in part)
+# `access revoke` succeeded although a service had not heard
 
 **Found** by a reading of the project's own records, by a model, and then shown on real processes.
 
