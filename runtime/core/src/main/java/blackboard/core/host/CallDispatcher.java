@@ -50,7 +50,8 @@ final class CallDispatcher {
           Envelope.Pushed _,
           Envelope.Onward _,
           Envelope.Login _,
-          Envelope.ServiceLeft _, Envelope.Barred _,
+          Envelope.ServiceLeft _,
+          Envelope.Barred _,
           Envelope.Denied _,
           Envelope.Stranger _ ->
           throw new IllegalArgumentException("not a call: " + envelope);
