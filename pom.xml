@@ -88,15 +88,6 @@
   </build>
 
   <profiles>
-    <!-- Applies to the modules in runtime/, whose tests ./test runs in a build of their own. -->
-    <profile>
-      <id>skip-runtime-tests</id>
-      <activation>
-        <property><name>skipRuntimeTests</name></property>
-        <file><exists>${basedir}/../core/pom.xml</exists></file>
-      </activation>
-      <properties><skipTests>true</skipTests></properties>
-    </profile>
     <!-- Puts each module's runtime dependencies in lib/, beside its jar. -->
     <profile>
       <id>launchers</id>
