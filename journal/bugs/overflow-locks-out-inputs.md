@@ -26,4 +26,4 @@ for each change. Dozers that name a lost partition wait for it once they are due
 **Test.** `DozingTest`, and `FullPartitionTest.tasksThatWaitOnTooManyKeysAllFireAsTheirInputsCome`. That one and `FullSpaceTest.tasksThatWaitOnManyFarKeysLeaveRoomForWhatTheirOwnersStore` asserted
 the stall, and now assert that there is none.
 
-`DozingTest.knownIssue…` shows a younger trigger passing. Its grant must come together with the input; streams of inputs at many paces did not show it.
+A younger trigger could pass [until 0.7.0](younger-trigger-passes-dozer.md). Its grant must come together with the input; streams of inputs at many paces did not show it.

@@ -19,6 +19,9 @@ public interface Bag<K, B> {
   /**
    * Lets no tuple overtake a parked one. Those that arrived after it at its key cannot be taken,
    * and are parked too when their turn comes, so retrying them all keeps their order.
+   *
+   * <p>The triggers of such bags at a key also keep their order in a burst and without room. So
+   * none of them can make room for an older one, and a recursion over them goes breadth first.
    */
   Bag<K, B> inOrder();
 

@@ -50,6 +50,11 @@ public record RuleDef(
     return priority == null && trigger.merge() == null;
   }
 
+  /** Whether it keeps that order with all others like it, however long it is held back. */
+  public boolean keepsStrictOrder() {
+    return trigger.keepsOrder() && keepsOrder() && !isTimed();
+  }
+
   public boolean isTimed() {
     return waitMillis != null || epochMillis != null;
   }

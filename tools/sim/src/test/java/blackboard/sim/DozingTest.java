@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Match;
 import blackboard.wire.Group;
 import blackboard.wire.memory.Use;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** More tasks wait than the nodes have room to index, and they behave as any others do. */
@@ -78,11 +81,64 @@ class DozingTest {
     }
   }
 
-  /** Expected to fail: a younger trigger lets those that doze go first only once. */
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 30, HEAP_BYTES})
+  void anInputThatComesDuringAYoungerTriggersRoundGoesToTheOlderOne(long heapBytes) {
+    assertThat(buyerOfAContestedItem(heapBytes)).isLessThan(ORDERS);
+  }
+
+  /** An order for one shelf alone. */
+  record Rush(long id, long shop, long shelf) {}
+
+  /**
+   * Items keep coming, on a shelf that no order names or on the younger trigger's own. With one
+   * shop, the orders at its key are far more than a round holds.
+   */
+  @ParameterizedTest
+  @CsvSource({"-1,1", "-2,20"})
+  void aStreamOfChangesDoesNotStarveAYoungerTrigger(long busyShelf, int shops) {
+    assertThat(firesDuringAStream(busyShelf, shops)).isTrue();
+  }
+
+  /** Expected to fail: they cannot all be tried on one state of its key, so it waits for a lull. */
   @Test
-  void knownIssueAYoungerTriggerGetsAnInputThatAnOlderOneWaitsFor() {
-    assertThat(buyerOfAContestedItem(1L << 30)).isLessThan(ORDERS);
-    assertThat(buyerOfAContestedItem(HEAP_BYTES)).as("the rival").isEqualTo(ORDERS);
+  void knownIssueItWaitsWhileItsOwnKeyChangesAndTooManyDozeAtItsKey() {
+    assertThat(firesDuringAStream(-2, 1)).isFalse();
+  }
+
+  private static boolean firesDuringAStream(long busyShelf, int shops) {
+    Program program =
+        rules -> {
+          var ids = rules.hashed(Long.class);
+          var items = rules.bag(Item.class, ids, Item::shelf);
+          var sold = rules.bag(Sold.class, ids, Sold::id);
+          rules
+              .rule("sell", rules.bag(Order.class, ids, Order::shop))
+              .with(
+                  items.takeAny(
+                      it -> LongStream.range(it.shelf, it.shelf + SHELVES).boxed().toList()))
+              .fire((it, _, out) -> out.emit(sold, new Sold(it.id, 0)));
+          rules
+              .rule("rush", rules.bag(Rush.class, ids, Rush::shop))
+              .with(items.take(Rush::shelf))
+              .fire((it, _, out) -> out.emit(sold, new Sold(it.id, 0)));
+        };
+    Script script = new Script(3, 3, program, HEAP_BYTES);
+    script.await(
+        script.space.write(
+            LongStream.range(0, ORDERS / 3)
+                .mapToObj(id -> new Order(id, id % shops, id * SHELVES))
+                .toList()));
+    script.await(script.space.write(new Item(-2)));
+    script.finish();
+    var sold = script.space.read(Match.of(Sold.class).at((long) ORDERS), Duration.ofSeconds(10));
+    for (int i = 0; !sold.isDone(); i++) {
+      var _ = script.space.write(i == 20 ? new Rush(ORDERS, 0, -2) : new Item(busyShelf));
+      script.runFor(SECONDS / 200);
+    }
+    script.finish();
+    assertThat(script.readAll(Sold.class)).hasSize(1);
+    return sold.join().isPresent();
   }
 
   /** Only the rival needs the other partition, whose grant comes together with the item. */

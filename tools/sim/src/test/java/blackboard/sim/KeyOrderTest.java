@@ -1,8 +1,8 @@
 package blackboard.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.api.Bag;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
@@ -15,6 +15,7 @@ import blackboard.client.Match;
 import blackboard.program.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -44,7 +45,11 @@ class KeyOrderTest {
   record Copy(long id) {}
 
   /** Notes the position at which each tuple fired at its key, and the era that it saw. */
-  record Visiting(boolean newestFirst) implements Program {
+  record Visiting(boolean newestFirst, boolean inOrder) implements Program {
+    Visiting(boolean newestFirst) {
+      this(newestFirst, false);
+    }
+
     @Override
     public void define(Rules rules) {
       var keys = rules.hashed(Long.class);
@@ -53,7 +58,7 @@ class KeyOrderTest {
       var counts = rules.table(Count.class, keys, Count::key);
       var seen = rules.bag(Seen.class, keys, Seen::key);
       var copies = rules.bag(Copy.class, keys, Copy::id);
-      var visiting = rules.rule("visit", rules.bag(Visit.class, keys, Visit::key));
+      var visiting = rules.rule("visit", ordered(inOrder, rules.bag(Visit.class, keys, Visit::key)));
       (newestFirst ? visiting.priority(visit -> -visit.number()) : visiting)
           .with(peers.slot(Visit::peer))
           .with(eras.slot())
@@ -68,7 +73,7 @@ class KeyOrderTest {
             }
           });
       rules
-          .rule("stamp", rules.bag(Stamp.class, keys, Stamp::key))
+          .rule("stamp", ordered(inOrder, rules.bag(Stamp.class, keys, Stamp::key)))
           .with(counts.slot())
           .fire((stamp, count, out) -> {
             long position = count.exists() ? count.get().count() : 0;
@@ -148,14 +153,18 @@ class KeyOrderTest {
    * Visits at key 0 send pages to a key, where they are dropped. Stamps only count. With {@code
    * echoes}, each visit also emits one to key 1, which does nothing.
    */
-  record Printing(long to, boolean echoes) implements Program {
+  record Printing(long to, boolean echoes, boolean inOrder) implements Program {
+    Printing(long to, boolean echoes) {
+      this(to, echoes, false);
+    }
+
     @Override
     public void define(Rules rules) {
       var keys = rules.ranged(2 * Tills.FAR);
       var counts = rules.table(Count.class, keys, Count::key);
       var seen = rules.bag(Seen.class, keys, Seen::key);
       var pages = rules.bag(Page.class, keys, Page::key);
-      var visits = rules.bag(Visit.class, keys, Visit::key);
+      var visits = ordered(inOrder, rules.bag(Visit.class, keys, Visit::key));
       rules
           .rule("visit", visits)
           .with(counts.slot())
@@ -172,11 +181,25 @@ class KeyOrderTest {
             }
           });
       rules
-          .rule("stamp", rules.bag(Stamp.class, keys, Stamp::key))
+          .rule("stamp", ordered(inOrder, rules.bag(Stamp.class, keys, Stamp::key)))
           .with(counts.slot())
           .fire((it, count, out) -> out.emit(seen, new Seen(0, it.number, Tills.next(count), 0)));
       rules.rule("drop", pages).fire((_, _) -> {});
+      rules.table(Ballast.class, keys, Ballast::key);
+      rules
+          .rule("feed", rules.bag(Feed.class, keys, Feed::key))
+          .fire((_, out) ->
+              LongStream.range(0, 100).forEach(_ -> out.emit(pages, new Page(0, "x".repeat(1000)))));
     }
+  }
+
+  record Ballast(long key, byte[] bytes) {}
+
+  /** Sends pages to key 0. */
+  record Feed(long key) {}
+
+  private static <B> Bag<Long, B> ordered(boolean inOrder, Bag<Long, B> bag) {
+    return inOrder ? bag.inOrder() : bag;
   }
 
   private static List<Record> visitsAndStamps(long key, int count, int copies) {
@@ -188,9 +211,13 @@ class KeyOrderTest {
   private static boolean keepsOrder(Program program, List<Record> tuples) {
     Script script = new Script(3, 2, program, 64L << 20);
     script.await(script.space.write(tuples));
+    return endsInOrder(script, tuples.size());
+  }
+
+  private static boolean endsInOrder(Script script, int count) {
     script.finish();
     List<Seen> all = script.readAll(Seen.class);
-    assertThat(all).hasSize(tuples.size());
+    assertThat(all).hasSize(count);
     return all.stream().allMatch(seen -> seen.position() == seen.number());
   }
 
@@ -199,16 +226,43 @@ class KeyOrderTest {
     assertThat(keepsOrder(new Printing(Tills.FAR, false), visitsAndStamps(0, 400, 100))).isTrue();
   }
 
-  /** Expected to fail: in strict order a recursion would go breadth first, and fill the memory. */
   @Test
-  void knownIssueARecursiveRuleLosesItsOrderInABurst() {
-    assertThat(keepsOrder(new Printing(Tills.FAR, true), visitsAndStamps(0, 400, 100))).isFalse();
+  void growthElsewhereDoesNotEndALongPause() {
+    Script script = new Script(3, 2, new Printing(Tills.FAR, false), 64L << 20);
+    script.await(script.space.write(visitsAndStamps(0, 2000, 100)));
+    script.await(script.space.write(new Ballast(5, new byte[3 << 20])));
+    assertThat(script.await(script.space.count(Match.of(Visit.class)))).isPositive();
+    assertThat(endsInOrder(script, 2000)).isTrue();
   }
 
-  /** Expected to fail: the consumers at its own key must be able to pass it. */
   @Test
-  void knownIssueARuleThatFeedsItsOwnKeyIsOvertakenInABurst() {
-    assertThat(keepsOrder(new Visiting(false), visitsAndStamps(0, 40, 20_000))).isFalse();
+  void anotherProducersConsumersDoNotPileUpAtAPausedKey() {
+    Script script = new Script(3, 2, new Printing(Tills.FAR, false), 64L << 20);
+    script.await(script.space.write(visitsAndStamps(0, 200, 100)));
+    script.await(script.space.write(Collections.nCopies(10, new Feed(2))));
+    while (script.await(script.space.count(Match.of(Feed.class))) > 0) {
+      script.runFor(Timeline.SECONDS / 20);
+    }
+    while (script.await(script.space.count(Match.of(Page.class).at(0L))) > 0) {
+      script.runFor(Timeline.SECONDS / 20);
+    }
+    assertThat(script.await(script.space.count(Match.of(Visit.class)))).isPositive();
+  }
+
+  /** In strict order a recursion goes breadth first, which may fill the memory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecursiveRuleKeepsItsOrderInABurstOnlyIfItsBagsAreInOrder(boolean inOrder) {
+    assertThat(keepsOrder(new Printing(Tills.FAR, true, inOrder), visitsAndStamps(0, 400, 100)))
+        .isEqualTo(inOrder);
+  }
+
+  /** The consumers at its own key must be able to pass it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesARuleThatFeedsItsOwnKey(boolean inOrder) {
+    assertThat(keepsOrder(new Visiting(false, inOrder), visitsAndStamps(0, 40, 20_000)))
+        .isEqualTo(inOrder);
   }
 
   /** All at one key, each visit makes 1,000 stamps, and each stamp a page that is dropped. */
@@ -255,7 +309,7 @@ class KeyOrderTest {
   record Refund(long key, long number) {}
 
   /** Two rules count at key 0, and report to the second partition. */
-  record Tills() implements Program {
+  record Tills(boolean inOrder) implements Program {
     static final long FAR = 10;
 
     @Override
@@ -265,12 +319,12 @@ class KeyOrderTest {
       var peers = rules.table(Peer.class, keys, Peer::id);
       var seen = rules.bag(Seen.class, keys, Seen::key);
       rules
-          .rule("sell", rules.bag(Sale.class, keys, Sale::key))
+          .rule("sell", ordered(inOrder, rules.bag(Sale.class, keys, Sale::key)))
           .with(counts.slot())
           .with(peers.slot(_ -> FAR))
           .fire((it, count, _, out) -> out.emit(seen, new Seen(FAR, it.number, next(count), 0)));
       rules
-          .rule("refund", rules.bag(Refund.class, keys, Refund::key))
+          .rule("refund", ordered(inOrder, rules.bag(Refund.class, keys, Refund::key)))
           .with(counts.slot())
           .with(peers.slot(_ -> FAR))
           .fire((it, count, _, out) -> out.emit(seen, new Seen(0, it.number, next(count), 0)));
@@ -283,18 +337,12 @@ class KeyOrderTest {
     }
   }
 
-  /** Expected to fail: any other rule may be what makes room, so all pass a held task. */
-  @Test
-  void knownIssueATaskThatWaitsForAFullDiskIsOvertakenByARuleThatSharesItsRows() {
-    var script = new Script(6, 2, new Tills(), 32L << 20);
-    var far = script.placement(script.partition(1));
-    var disks =
-        script.cluster.nodes().stream()
-            .filter(it -> far.holds(it.id()))
-            .map(it -> it.disk)
-            .toList();
-    disks.forEach(disk -> disk.fill(300 << 10));
-    script.runFor(3 * Timeline.SECONDS);
+  /** Any other rule may be what makes room, so all pass a held task. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTaskThatWaitsForAFullDiskIsOvertakenUnlessTheBagsAreInOrder(boolean inOrder) {
+    var script = new Script(6, 2, new Tills(inOrder), 32L << 20);
+    List<SimDisk> disks = fillFarDisks(script);
     int count = 400;
     List<Record> tuples =
         LongStream.range(0, count)
@@ -306,12 +354,60 @@ class KeyOrderTest {
     script.runFor(3 * Timeline.SECONDS);
     assertThat(script.await(script.space.count(Match.of(Sale.class)))).isPositive();
     disks.forEach(SimDisk::makeRoom);
-    script.finish();
 
-    List<Seen> all = script.readAll(Seen.class);
-    assertThat(all).hasSize(count);
-    assertThatThrownBy(() -> assertThat(all).allMatch(seen -> seen.position() == seen.number()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(endsInOrder(script, count)).isEqualTo(inOrder);
+  }
+
+  private static List<SimDisk> fillFarDisks(Script script) {
+    var far = script.placement(script.partition(1));
+    var disks =
+        script.cluster.nodes().stream()
+            .filter(it -> far.holds(it.id()))
+            .map(it -> it.disk)
+            .toList();
+    disks.forEach(disk -> disk.fill(300 << 10));
+    script.runFor(3 * Timeline.SECONDS);
+    return disks;
+  }
+
+  /** So many are held back that the rest of their rule's are not even tried. */
+  @Test
+  void tasksThatAreNotTriedKeepTheirPlaceInOrderedBagsAndLetOtherKeysGoOn() {
+    Program program =
+        rules -> {
+          var keys = rules.ranged(60_000);
+          var counts = rules.table(Count.class, keys, Count::key);
+          var pages = rules.bag(Page.class, keys, Page::key);
+          var seen = rules.bag(Seen.class, keys, Seen::key);
+          rules
+              .rule("sell", rules.bag(Sale.class, keys, Sale::key).inOrder())
+              .with(counts.slot())
+              .fire((it, count, out) -> {
+                count.set(new Count(it.key, 1));
+                out.emit(pages, new Page(59_999, "x".repeat(200)));
+              });
+          rules
+              .rule("refund", rules.bag(Refund.class, keys, Refund::key).inOrder())
+              .with(counts.slot())
+              .fire((it, count, out) ->
+                  out.emit(seen, new Seen(it.key, it.number, count.exists() ? 1 : 0, 0)));
+          rules.table(Ballast.class, keys, Ballast::key);
+        };
+    var script = new Script(6, 2, program, 8L << 20);
+    List<SimDisk> disks = fillFarDisks(script);
+    for (long key = 0; key < 24; key++) {
+      script.await(script.space.write(new Ballast(key, new byte[50_000])));
+    }
+    int sales = 12_000;
+    var tuples = new ArrayList<Record>();
+    LongStream.range(0, sales).forEach(key -> tuples.add(new Sale(key, 0)));
+    Collections.addAll(tuples, new Refund(sales - 1, 1), new Refund(sales, 0));
+    script.await(script.space.write(tuples));
+    script.runFor(Timeline.SECONDS);
+    assertThat(script.await(script.space.read(Match.of(Seen.class).at((long) sales)))).isPresent();
+    disks.forEach(SimDisk::makeRoom);
+
+    assertThat(endsInOrder(script, 2)).isTrue();
   }
 
   @Test

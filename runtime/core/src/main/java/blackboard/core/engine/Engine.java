@@ -110,8 +110,8 @@ public final class Engine {
     this.audience = audience;
     plan = new TypePlan(schema, pausedRules);
     memory = new TaskMemory(room, context.partition, schema.rules().size());
-    agenda = new Agenda(context, schema.rules().size(), this::isCurrent, memory);
-    overflow = new UntriedTasks(memory, agenda, schema.rules().size());
+    agenda = new Agenda(context, schema.rules().size(), this::isCurrent, this::weightOf, memory);
+    overflow = new UntriedTasks(context, memory, agenda, schema.rules(), this::storeArrivals);
     lanes = agenda.lanes;
     fences = new Fences(context, plan, agenda, overflow);
     crowds = new Crowds(context, agenda, schema.rules().size(), memory, this::noLongerWaitedOn);
@@ -126,7 +126,7 @@ public final class Engine {
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
-        new Runner(context, plan, agenda, crowds, locks, matcher, intake, post, tally, throttle);
+        new Runner(context, plan, agenda, crowds, dozers, locks, matcher, intake, post, tally, throttle);
     turns =
         new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;
@@ -502,10 +502,10 @@ public final class Engine {
   }
 
   private void noLongerWaitedOn(Need need) {
-    if (need.partition() != context.partition) {
-      post.send(need.partition(), new Letter.NoWake(need.spot()));
-    } else {
+    if (need.partition() == context.partition) {
       dozers.forget(need.spot());
+    } else if (!dozers.watches(need.spot())) {
+      post.send(need.partition(), new Letter.NoWake(need.spot()));
     }
   }
 
@@ -601,6 +601,10 @@ public final class Engine {
 
   private long taskCount() {
     return backlog() + agenda.postponedCount() + blocked.count();
+  }
+
+  private long weightOf(Task task) {
+    return plan.weights.of(task.type(), runner.triggerLength(task));
   }
 
   private boolean isCurrent(Task task) {

@@ -11,6 +11,7 @@ import blackboard.core.engine.reservations.Round;
 import blackboard.core.engine.scheduling.Agenda;
 import blackboard.core.engine.scheduling.Need;
 import blackboard.core.engine.scheduling.Task;
+import blackboard.core.engine.scheduling.UnindexedWaiters;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Letter;
@@ -47,6 +48,7 @@ public final class Runner {
   private final TypePlan plan;
   private final Agenda agenda;
   private final Crowds crowds;
+  private final UnindexedWaiters dozers;
   private final Locks locks;
   private final Matcher matcher;
   private final Intake intake;
@@ -80,6 +82,8 @@ public final class Runner {
     HELD,
     /** The same, but it gives up its place: a recursion in strict order would be breadth first. */
     SET_ASIDE,
+    /** It could fire or fail, but has woken older tasks, which must be tried first. */
+    YIELDS,
     /** It must reserve its {@link Task#keys} first. */
     NEEDS_ROUND;
 
@@ -100,6 +104,7 @@ public final class Runner {
       TypePlan plan,
       Agenda agenda,
       Crowds crowds,
+      UnindexedWaiters dozers,
       Locks locks,
       Matcher matcher,
       Intake intake,
@@ -111,6 +116,7 @@ public final class Runner {
     this.plan = plan;
     this.agenda = agenda;
     this.crowds = crowds;
+    this.dozers = dozers;
     this.locks = locks;
     this.matcher = matcher;
     this.intake = intake;
@@ -146,6 +152,9 @@ public final class Runner {
     } finally {
       attempt.budget.end();
     }
+    if (step == Step.FIRED && attempt.misses.isEmpty() && yields(attempt)) {
+      return Outcome.YIELDS;
+    }
     if (step != Step.FIRED
         || attempt.heldBack
         || (round != null && !attempt.misses.isEmpty())
@@ -159,6 +168,14 @@ public final class Runner {
     return Outcome.SETTLED;
   }
 
+  private boolean yields(Attempt attempt) {
+    boolean yields = dozers.goBefore(attempt.task);
+    if (yields) {
+      dozers.goFirst(attempt.task, attempt.needs.toList());
+    }
+    return yields;
+  }
+
   /** Parks a task, unless it was stopped for memory and turns out to be innocent. */
   private Outcome failed(Task task, @Nullable Round round, Throwable thrown) {
     failure = null;
@@ -169,7 +186,7 @@ public final class Runner {
           return Outcome.SETTLED;
         };
     if (retrial == null) {
-      return park.get();
+      return yields(attempt()) ? Outcome.YIELDS : park.get();
     }
     // What it has read and written counts as what it held.
     storeDecodedRows();
@@ -228,6 +245,9 @@ public final class Runner {
     if (!tally.emissions.feedsItself(task.rule)) {
       return throttle.mayPause(attempt) ? Outcome.PAUSED : Outcome.HELD;
     }
+    if (task.rule.keepsStrictOrder()) {
+      return Outcome.HELD;
+    }
     if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {
       context.trace(
           time -> new TraceEvent.Waited(time, new Tuple(task.type(), triggerBytes(attempt))));
@@ -285,6 +305,12 @@ public final class Runner {
 
   public boolean hasTrigger(Task task) {
     return findTrigger(task, new Input(new byte[0]));
+  }
+
+  /** It is 0 if the trigger is gone. */
+  public int triggerLength(Task task) {
+    var input = new Input(new byte[0]);
+    return findTrigger(task, input) ? input.remaining() : 0;
   }
 
   /** Moves the input to a task's trigger; false if that is gone or set aside. */

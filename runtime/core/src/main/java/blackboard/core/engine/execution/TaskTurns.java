@@ -79,10 +79,6 @@ public final class TaskTurns {
   }
 
   public void run(Task task) {
-    if (dozers.wakeAheadOf(task)) {
-      agenda.add(task);
-      return;
-    }
     if (overflow.keeps(task) || (!lanes.isEmpty() && !hasTurn(task))) {
       return;
     }
@@ -98,6 +94,7 @@ public final class TaskTurns {
 
   private boolean hasTurn(Task task) {
     if (task.lane() != null && !agenda.isEnabled(task)) {
+      dozers.endYield(task);
       agenda.postpone(task);
       return false;
     }
@@ -123,10 +120,15 @@ public final class TaskTurns {
       crowds.settled(task, wokenBy, round != null);
     }
     wakeCrowds();
-    if (outcome.givesUpPlace()) {
+    if (outcome != Runner.Outcome.YIELDS && outcome != Runner.Outcome.NEEDS_ROUND) {
+      dozers.endYield(task);
+    }
+    if (outcome == Runner.Outcome.YIELDS) {
+      agenda.add(task);
+    } else if (outcome.givesUpPlace()) {
       lanes.leave(task);
     } else if (outcome == Runner.Outcome.PAUSED) {
-      lanes.pause(task);
+      lanes.pause(task, context.nextNumber);
       memory.keepsPlace(task, false);
     } else if (outcome == Runner.Outcome.HELD) {
       lanes.hold(task);
@@ -175,7 +177,6 @@ public final class TaskTurns {
     for (Task task : round.tasks) {
       mayRun = mayRun && (task == round.tasks.getFirst() || hasRoom.getAsBoolean());
       if (mayRun) {
-        var _ = dozers.wakeAheadOf(task);
         runThoseAhead(task, round, hasRoom);
         mayRun = !runner.owesMerges();
       }
@@ -198,7 +199,7 @@ public final class TaskTurns {
       }
     }
     escortTheStarving(round);
-    rounds.release(round, blocked::waitsOn);
+    rounds.release(round, spot -> blocked.waitsOn(spot) || dozers.watches(spot));
   }
 
   /**

@@ -93,9 +93,6 @@ public final class Throttle {
   /** Charged, and not yet spent in this batch. */
   private long creditBytes;
 
-  /** As it was when the present pauses began. */
-  private long freeBytesAtPause;
-
   private long spareSpentBytes;
   private boolean progressed;
   private long progressMillis;
@@ -174,11 +171,7 @@ public final class Throttle {
 
   /** Other producers' consumers may be queuing at paused keys, and would fill the memory. */
   private boolean holdsUpTooMany() {
-    long count = agenda.lanes.inPausedLanesCount();
-    long freeBytes = room.freeBytes();
-    freeBytesAtPause = count == 0 ? freeBytes : freeBytesAtPause;
-    return count >= BACKLOG_TASKS / 2
-        || freeBytesAtPause - freeBytes > freeBytesAtPause / PAUSED_SHARES_OF_FREE;
+    return agenda.lanes.queuedBytes() > Math.max(0, room.freeBytesAtRest()) / PAUSED_SHARES_OF_FREE;
   }
 
   void holdWide(Attempt attempt) {

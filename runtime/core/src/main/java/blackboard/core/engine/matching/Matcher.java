@@ -386,8 +386,8 @@ public final class Matcher {
   }
 
   public void wake(Spot spot) {
+    dozers.changed(spot);
     if (!blocked.isEmpty()) {
-      dozers.changed(spot);
       blocked.wake(spot, task -> agenda.wake(task, cause()));
     }
   }

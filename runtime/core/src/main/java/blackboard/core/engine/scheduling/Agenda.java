@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +39,17 @@ public final class Agenda {
   private long timerMillis;
   private long latestDueMillis;
 
-  /** The test says whether a task still stands for a tuple as that is now. */
-  public Agenda(Context context, int ruleCount, Predicate<Task> isCurrent, TaskMemory memory) {
+  /**
+   * @param isCurrent whether a task still stands for a tuple as that is now
+   * @param weigher what a task and its trigger take
+   */
+  public Agenda(Context context, int ruleCount, Predicate<Task> isCurrent, ToLongFunction<Task> weigher, TaskMemory memory) {
     this.context = context;
     this.memory = memory;
     this.isCurrent = isCurrent;
     timers = new Postponed(true, isCurrent);
     readyByRule = new long[ruleCount];
-    lanes = new Lanes(ruleCount, this::add);
+    lanes = new Lanes(ruleCount, this::add, weigher);
   }
 
   static int compare(Task a, Task b) {

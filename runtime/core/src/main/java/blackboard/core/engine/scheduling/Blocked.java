@@ -80,7 +80,6 @@ public final class Blocked {
     }
     byTrigger.computeIfAbsent(Trigger.of(task), _ -> new ArrayList<>(1)).add(task);
     countByRule[task.rule.index()]++;
-    task.waiting().hasYielded = false;
     if (task.keys.size() > 1) {
       withSeveralKeys.add(task);
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * at its key, and younger tasks wait in it. A partition whose tasks all run at once has no lanes.
  *
  * <p>A rule that lacks room moves to a siding, a lane of its own, since the tasks of other rules
- * may be the ones that make room for it. journal/order-at-a-key.md has the reasons.
+ * may be the ones that make room for it. All rules that keep strict order share one. journal/order-at-a-key.md has the reasons.
  */
 public final class Lanes {
+  private static final int STRICT_RULES = -2;
   private static final int ANY_RULE = -1;
 
   /** Where a task of a lane is. */
@@ -70,6 +72,9 @@ public final class Lanes {
     /** Whether one of its tasks has had to wait for a burst to pass. */
     private boolean hasPaused;
 
+    /** Triggers from this age on have arrived since. */
+    private long pausedAt;
+
     private Lane(Name name) {
       this.name = name;
     }
@@ -78,13 +83,16 @@ public final class Lanes {
   private final Map<Name, Lane> lanes = new HashMap<>();
   private final int ruleCount;
   private final Consumer<Task> ready;
+  private final ToLongFunction<Task> weigher;
   private int sidingCount;
+  private long queuedBytes;
   private long behindCount;
   private long inPausedLanesCount;
   private long nextTicket;
 
   /** {@code ready} puts on the agenda a task whose turn has come. */
-  Lanes(int ruleCount, Consumer<Task> ready) {
+  Lanes(int ruleCount, Consumer<Task> ready, ToLongFunction<Task> weigher) {
+    this.weigher = weigher;
     this.ruleCount = ruleCount;
     this.ready = ready;
   }
@@ -122,7 +130,11 @@ public final class Lanes {
     return first;
   }
 
-  private static void noteBehind(Task task, Lane lane) {
+  private void noteBehind(Task task, Lane lane) {
+    if (lane.hasPaused && task.age >= lane.pausedAt && task.waiting().queuedBytes == 0) {
+      task.waiting().queuedBytes = (int) weigher.applyAsLong(task);
+      queuedBytes += task.waiting().queuedBytes;
+    }
     if (task.waiting().wasBehind && (lane.starving == null || precedes(task, lane.starving))) {
       lane.starving = task;
     }
@@ -164,17 +176,27 @@ public final class Lanes {
   }
 
   /** Keeps the place of a task that waits for a burst to pass, among those of all rules. */
-  public void pause(Task task) {
+  public void pause(Task task, long nextNumber) {
     keep(task);
     Lane lane = task.lane();
     if (lane != null && !isHeldUp(task)) {
       lane.hasPaused = true;
+      lane.pausedAt = nextNumber;
       inPausedLanesCount += lane.tasks.size();
     }
   }
 
   public long inPausedLanesCount() {
     return inPausedLanesCount;
+  }
+
+  /** What has arrived at keys since they paused, and still waits there. */
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  private static int sidingOf(Task task) {
+    return task.rule.keepsStrictOrder() ? STRICT_RULES : task.rule.index();
   }
 
   /** Keeps the place of a task that lacks room, among those of its rule. */
@@ -184,11 +206,11 @@ public final class Lanes {
     if (lane == null || lane.name.rule != ANY_RULE) {
       return;
     }
-    var siding = new Lane(new Name(task.high, task.low, task.rule.index()));
+    var siding = new Lane(new Name(task.high, task.low, sidingOf(task)));
     lanes.put(siding.name, siding);
     sidingCount++;
     for (Task other : List.copyOf(lane.tasks)) {
-      if (other.rule == task.rule) {
+      if (sidingOf(other) == sidingOf(task)) {
         remove(other, lane);
         join(other, siding);
       }
@@ -257,7 +279,8 @@ public final class Lanes {
    * Waking draws none, so one that woke just before has that very number.
    */
   boolean hasTaskSince(long high, long low, long number) {
-    for (int rule = ANY_RULE; rule < (sidingCount == 0 ? 0 : ruleCount); rule++) {
+    boolean hasSidings = sidingCount > 0;
+    for (int rule = hasSidings ? STRICT_RULES : ANY_RULE; rule < (hasSidings ? ruleCount : 0); rule++) {
       Lane lane = lanes.get(new Name(high, low, rule));
       if (lane != null
           && lane.tasks.stream()
@@ -272,7 +295,7 @@ public final class Lanes {
   private boolean joinIfOpen(Task task) {
     if (task.lane() == null && !lanes.isEmpty() && task.rule.keepsOrder()) {
       Lane lane =
-          sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, task.rule.index()));
+          sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, sidingOf(task)));
       lane = lane == null ? lanes.get(new Name(task.high, task.low, ANY_RULE)) : lane;
       if (lane != null) {
         enter(task, lane);
@@ -305,6 +328,8 @@ public final class Lanes {
   private void remove(Task task, Lane lane) {
     lane.tasks.remove(task);
     inPausedLanesCount -= lane.hasPaused ? 1 : 0;
+    queuedBytes -= task.waiting().queuedBytes;
+    task.waiting().queuedBytes = 0;
     if (lane.lastTimer == task) {
       lane.lastTimer = null;
     }

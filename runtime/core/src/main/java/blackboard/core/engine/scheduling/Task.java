@@ -102,8 +102,8 @@ public final class Task {
     /** Whether it has had to wait for an older task since it was last tried. */
     boolean wasBehind;
 
-    /** Whether it has let {@link UnindexedWaiters} go first since it was last blocked. */
-    boolean hasYielded;
+    /** What it adds to {@link Lanes#queuedBytes}. */
+    int queuedBytes;
 
     /** What {@link TaskMemory} counts for it, and as what. */
     int bytes;
@@ -128,6 +128,10 @@ public final class Task {
   /** The {@link Context#newNumber} from which on it may have been able to fire. */
   public long since() {
     return wait == null ? age : Math.max(age, wait.wokenAt);
+  }
+
+  boolean wasWoken() {
+    return wait != null && wait.wokenAt > 0;
   }
 
   public Wait waiting() {

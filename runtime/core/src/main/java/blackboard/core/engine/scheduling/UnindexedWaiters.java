@@ -25,6 +25,7 @@ public final class UnindexedWaiters {
   private final Blocked blocked;
   private final TaskMemory memory;
   private final Post post;
+  private final Yields yields;
   private final BitSet watchedTypes = new BitSet();
 
   /** For each key with dozers, the {@link #changeCount} when its first began to. Lowest first. */
@@ -42,6 +43,13 @@ public final class UnindexedWaiters {
     this.blocked = blocked;
     this.memory = memory;
     this.post = post;
+    yields = new Yields(this::stopWatching);
+  }
+
+  private void stopWatching(Need need) {
+    if (need.partition() != context.partition && !blocked.waitsOn(need.spot())) {
+      post.send(need.partition(), new Letter.NoWake(need.spot()));
+    }
   }
 
   /**
@@ -61,7 +69,7 @@ public final class UnindexedWaiters {
         .distinct()
         .forEach(any -> post.send(any.partition(), new Letter.WakeFor(any.spot())));
     blocked.remove(task);
-    var key = new Spot(NO_TYPE, task.high, task.low);
+    Spot key = keyOf(task);
     task.keys = List.of(new Need(key, context.partition, -1, 0));
     task.wish = Misses.Wish.NONE;
     task.missedRounds = 0;
@@ -74,6 +82,7 @@ public final class UnindexedWaiters {
   }
 
   public void changed(Spot spot) {
+    yields.changed(spot);
     if (!keys.isEmpty() && (spot.isAny() || watchedTypes.get(spot.type()))) {
       changeCount++;
     }
@@ -103,19 +112,33 @@ public final class UnindexedWaiters {
     }
   }
 
+  /** Whether a task that is about to fire or fail must first let some at its key be tried. */
+  public boolean goBefore(Task task) {
+    return anyDue() && task.rule.keepsOrder() && isDue(keyOf(task)) && !yields.has(task);
+  }
+
   /**
-   * Wakes those that are due at a task's key, and returns whether it must let them go first. It
-   * does so once for each time that it is tried, or changes at other keys could starve it.
+   * Wakes those. The task yields again only if one of its own keys changes, or changes at other
+   * keys could starve it. If its own keep changing, its lane takes all to one round.
    */
-  public boolean wakeAheadOf(Task task) {
-    if (!anyDue()
-        || !task.rule.keepsOrder()
-        || (task.wait != null && task.wait.hasYielded)
-        || !wakeIfDue(new Spot(NO_TYPE, task.high, task.low))) {
-      return false;
-    }
-    task.waiting().hasYielded = true;
-    return true;
+  public void goFirst(Task task, List<Need> keysOfTask) {
+    agenda.lanes.keep(task);
+    yields.begin(task, keysOfTask);
+    wakeIfDue(keyOf(task));
+  }
+
+  /** For a task that has fired, cannot, or is held back. */
+  public void endYield(Task task) {
+    yields.end(task);
+  }
+
+  /** Whether a task that has yielded must hear of a key's changes. */
+  public boolean watches(Spot spot) {
+    return yields.watches(spot);
+  }
+
+  private static Spot keyOf(Task task) {
+    return new Spot(NO_TYPE, task.high, task.low);
   }
 
   /** Wakes those that are due at the key of a client's write. */
@@ -125,12 +148,14 @@ public final class UnindexedWaiters {
     }
   }
 
-  private boolean wakeIfDue(Spot key) {
-    if (keys.getOrDefault(key, changeCount) == changeCount) {
-      return false;
+  private boolean isDue(Spot key) {
+    return keys.getOrDefault(key, changeCount) < changeCount;
+  }
+
+  private void wakeIfDue(Spot key) {
+    if (isDue(key)) {
+      forget(key);
+      blocked.wake(key, task -> agenda.wake(task, context.nextNumber));
     }
-    forget(key);
-    blocked.wake(key, task -> agenda.wake(task, context.nextNumber));
-    return true;
   }
 }
