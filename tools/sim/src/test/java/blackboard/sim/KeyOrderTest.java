@@ -58,7 +58,8 @@ class KeyOrderTest {
       var counts = rules.table(Count.class, keys, Count::key);
       var seen = rules.bag(Seen.class, keys, Seen::key);
       var copies = rules.bag(Copy.class, keys, Copy::id);
-      var visiting = rules.rule("visit", ordered(inOrder, rules.bag(Visit.class, keys, Visit::key)));
+      var visiting =
+          rules.rule("visit", ordered(inOrder, rules.bag(Visit.class, keys, Visit::key)));
       (newestFirst ? visiting.priority(visit -> -visit.number()) : visiting)
           .with(peers.slot(Visit::peer))
           .with(eras.slot())
@@ -189,7 +190,8 @@ class KeyOrderTest {
       rules
           .rule("feed", rules.bag(Feed.class, keys, Feed::key))
           .fire((_, out) ->
-              LongStream.range(0, 100).forEach(_ -> out.emit(pages, new Page(0, "x".repeat(1000)))));
+              LongStream.range(0, 100)
+                  .forEach(_ -> out.emit(pages, new Page(0, "x".repeat(1000)))));
     }
   }
 

@@ -126,7 +126,8 @@ public final class Engine {
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
-        new Runner(context, plan, agenda, crowds, dozers, locks, matcher, intake, post, tally, throttle);
+        new Runner(
+            context, plan, agenda, crowds, dozers, locks, matcher, intake, post, tally, throttle);
     turns =
         new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;

@@ -43,7 +43,12 @@ public final class Agenda {
    * @param isCurrent whether a task still stands for a tuple as that is now
    * @param weigher what a task and its trigger take
    */
-  public Agenda(Context context, int ruleCount, Predicate<Task> isCurrent, ToLongFunction<Task> weigher, TaskMemory memory) {
+  public Agenda(
+      Context context,
+      int ruleCount,
+      Predicate<Task> isCurrent,
+      ToLongFunction<Task> weigher,
+      TaskMemory memory) {
     this.context = context;
     this.memory = memory;
     this.isCurrent = isCurrent;

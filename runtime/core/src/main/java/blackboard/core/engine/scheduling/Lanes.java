@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * at its key, and younger tasks wait in it. A partition whose tasks all run at once has no lanes.
  *
  * <p>A rule that lacks room moves to a siding, a lane of its own, since the tasks of other rules
- * may be the ones that make room for it. All rules that keep strict order share one. journal/order-at-a-key.md has the reasons.
+ * may be the ones that make room for it. All rules that keep strict order share one.
+ * journal/order-at-a-key.md has the reasons.
  */
 public final class Lanes {
   private static final int STRICT_RULES = -2;
@@ -280,7 +281,9 @@ public final class Lanes {
    */
   boolean hasTaskSince(long high, long low, long number) {
     boolean hasSidings = sidingCount > 0;
-    for (int rule = hasSidings ? STRICT_RULES : ANY_RULE; rule < (hasSidings ? ruleCount : 0); rule++) {
+    for (int rule = hasSidings ? STRICT_RULES : ANY_RULE;
+        rule < (hasSidings ? ruleCount : 0);
+        rule++) {
       Lane lane = lanes.get(new Name(high, low, rule));
       if (lane != null
           && lane.tasks.stream()

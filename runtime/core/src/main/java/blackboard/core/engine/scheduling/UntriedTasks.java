@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 /**
  * The tasks that are not tried, since their rule has as many blocked or held ones as there is room
  * for. Here they cost nothing beyond their {@link TupleOverheads}. They keep their order among
- * themselves, and other rules go on, which may be what makes room. Only a task in strict order waits
- * with another rule's, if one of those is ahead of it at its key.
+ * themselves, and other rules go on, which may be what makes room. Only a task in strict order
+ * waits with another rule's, if one of those is ahead of it at its key.
  */
 public final class UntriedTasks {
   private static final Comparator<Task> ORDER =

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * of such a task's keys changes, those dozers have seen just what it will see, so it may pass them.
  */
 final class Yields {
-  private final Map<Task, List<Need>> keysOf = new IdentityHashMap<>();
+  private final IdentityHashMap<Task, List<Need>> keysOf = new IdentityHashMap<>();
   private final Map<Spot, List<Task>> bySpot = new HashMap<>();
   private final Consumer<Need> abandoned;
 
