@@ -345,6 +345,37 @@ paths:
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Unparked" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/spaces/{space}/in-doubt:
+    parameters:
+      - { $ref: "#/components/parameters/space" }
+    get:
+      operationId: listInDoubt
+      summary: The taken tuples whose delivery was never confirmed.
+      parameters:
+        - { $ref: "#/components/parameters/max_tuples" }
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/InDoubt" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/spaces/{space}/in-doubt/{tuple}/return:
+    parameters:
+      - { $ref: "#/components/parameters/space" }
+      - { $ref: "#/components/parameters/tuple" }
+    post:
+      operationId: returnInDoubt
+      summary: Puts a tuple back that its taker never got.
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Resolved" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/spaces/{space}/in-doubt/{tuple}/discard:
+    parameters:
+      - { $ref: "#/components/parameters/space" }
+      - { $ref: "#/components/parameters/tuple" }
+    post:
+      operationId: discardInDoubt
+      summary: Forgets a tuple that its taker did get.
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Resolved" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/spaces/{space}/stats:
     parameters:
       - { $ref: "#/components/parameters/space" }
@@ -401,6 +432,7 @@ components:
     lease: { name: lease, in: path, required: true, schema: { type: string } }
     cursor: { name: cursor, in: path, required: true, schema: { type: string } }
     query: { name: query, in: path, required: true, description: The name of the question's record., schema: { type: string } }
+    tuple: { name: tuple, in: path, required: true, description: An id from the list or the word all., schema: { type: string } }
     task: { name: task, in: path, required: true, description: An id from the list or the word all., schema: { type: string } }
     fields:
       name: fields
@@ -528,6 +560,29 @@ components:
         trigger: { $ref: "#/components/schemas/Tuple" }
         error: { type: string }
         stack: { type: array, items: { type: string }, description: "The program's frames, and then each cause with its own." }
+    InDoubt:
+      type: object
+      required: [total, tuples]
+      properties:
+        total: { type: integer, format: int64 }
+        tuples: { type: array, items: { $ref: "#/components/schemas/TupleInDoubt" } }
+    TupleInDoubt:
+      type: object
+      required: [id, partition, type, tuple, age_ms, reached_nobody]
+      properties:
+        id: { type: string }
+        partition: { type: integer, format: int64 }
+        type: { type: string }
+        tuple: { $ref: "#/components/schemas/Tuple" }
+        age_ms: { type: integer, format: int64, description: About how long ago it was taken. }
+        reached_nobody: { type: boolean, description: Whether its taker has said so since. }
+        obstacle: { type: [string, "null"], description: Why it cannot go back. }
+    Resolved:
+      type: object
+      properties:
+        returned: { type: integer, format: int64 }
+        left: { type: integer, format: int64, description: Those that could not go back. }
+        discarded: { type: integer, format: int64 }
     Unparked:
       type: object
       properties:
@@ -554,13 +609,14 @@ components:
         queries: { type: array, items: { type: object } }
     Stats:
       type: object
-      required: [version, size_bytes, backlog, oldest_wait_ms, parked, tuples, rules, hot_keys, partitions]
+      required: [version, size_bytes, backlog, oldest_wait_ms, parked, in_doubt, tuples, rules, hot_keys, partitions]
       properties:
         version: { type: integer, format: int64 }
         size_bytes: { type: integer, format: int64 }
         backlog: { type: integer, format: int64 }
         oldest_wait_ms: { type: integer, format: int64 }
         parked: { type: integer, format: int64 }
+        in_doubt: { type: integer, format: int64 }
         tuples: { type: object }
         rules: { type: array, items: { type: object } }
         hot_keys: { type: array, items: { type: object } }

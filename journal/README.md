@@ -133,6 +133,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
 - [Takes and leases that lose nothing](takes-that-lose-nothing.md)
 - [Handing a taken tuple over, or putting it back as it was](handing-over.md)
+- [Tuples in doubt](tuples-in-doubt.md)
 - [Repeats and stale requests](repeats-and-stale-requests.md)
 - [A key without its home](a-key-without-its-home.md)
 - [Searching by a field without holding up tasks](searching-by-field.md)

@@ -61,6 +61,8 @@ A lease that reached nobody no longer counts as a delivery.
 
 ## What is left
 
+Since 0.7.0 the partition no longer guesses: it keeps such [tuples in doubt](tuples-in-doubt.md).
+
 A partition cannot tell a taker that got its tuple and died from one that never got it, and so must guess in the end. It guesses "kept", after 3 s of silence. So:
 
 - A taker that dies with the reply on its way loses the tuple, as before. That is no longer so for one that merely gives up, closes, or is stopped by a signal that it can catch.

@@ -52,6 +52,19 @@ tests:
           - exp_labels: { severity: warning, space: bank }
             exp_annotations: { summary: "bank has failed tasks: 3." }
 
+  - name: a taker has died
+    interval: 1m
+    input_series:
+      - series: blackboard_tuples_in_doubt{instance="a",space="bank"}
+        values: 0 2 2 2 0
+    alert_rule_test:
+      - { alertname: BlackboardTuplesInDoubt, eval_time: 4m, exp_alerts: [] }
+      - alertname: BlackboardTuplesInDoubt
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning, space: bank }
+            exp_annotations: { summary: "bank has tuples in doubt: 2." }
+
   - name: a paused rule, and a queue that nobody serves
     interval: 1m
     input_series:

@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "{{ $labels.space }} has failed tasks: {{ $value }}."
 
+      - alert: BlackboardTuplesInDoubt
+        expr: sum by (job, space) (blackboard_tuples_in_doubt) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.space }} has tuples in doubt: {{ $value }}."
+
       - alert: BlackboardRulePaused
         expr: max by (job, space, rule) (blackboard_rule_paused) == 1
         for: 10m

@@ -81,17 +81,18 @@ public class Outages extends Lab {
       if (!"ready".equals(lines.readLine())) throw new IllegalStateException("no taker");
       space.write(new Job(0, round));
       signal("STOP", nodes.get(0));
-      if (!CONTROL) {
-        taker.getOutputStream().close();
-        lines.readLine();
-      }
+      taker.getOutputStream().close();
+      lines.readLine();
       Thread.sleep(60);
       signal("STOP", taker);
       signal("CONT", nodes.get(0));
       Thread.sleep(500);
       taker.toHandle().destroyForcibly();
       if (lines.readLine() != null) throw new IllegalStateException("the take returned");
-      if (space.take(Match.of(Job.class), seconds(15)).isEmpty()) {
+      // A count waits until the partition has given up on the taker.
+      space.count(Match.of(Job.class));
+      if (!CONTROL) space.inDoubt(10).tuples().forEach(it -> space.returnInDoubt(it.id()));
+      if (space.take(Match.of(Job.class), seconds(5)).isEmpty()) {
         say("the take never returned, and the job is gone");
         return true;
       }
@@ -193,17 +194,18 @@ public class Outages extends Lab {
       if (!"ready".equals(lines.readLine())) throw new IllegalStateException("no taker");
       space.write(new Job(0, round));
       signal("STOP", nodes.get(0));
-      if (!CONTROL) {
-        taker.getOutputStream().close();
-        lines.readLine();
-      }
+      taker.getOutputStream().close();
+      lines.readLine();
       Thread.sleep(60);
       signal("STOP", taker);
       signal("CONT", nodes.get(0));
       Thread.sleep(500);
       taker.toHandle().destroyForcibly();
       if (lines.readLine() != null) throw new IllegalStateException("the take returned");
-      if (space.take(Match.of(Job.class), seconds(15)).isEmpty()) {
+      // A count waits until the partition has given up on the taker.
+      space.count(Match.of(Job.class));
+      if (!CONTROL) space.inDoubt(10).tuples().forEach(it -> space.returnInDoubt(it.id()));
+      if (space.take(Match.of(Job.class), seconds(5)).isEmpty()) {
         say("the take never returned, and the job is gone");
         return true;
       }

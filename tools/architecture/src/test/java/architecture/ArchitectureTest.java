@@ -71,7 +71,7 @@ class ArchitectureTest {
    */
   private static final Pattern CLIENTS_VALUES =
       Pattern.compile(
-          "blackboard\\.client\\.(BlackboardException|Completion|Explanation|Internal|Leased|Match"
+          "blackboard\\.client\\.(BlackboardException|Completion|Explanation|InDoubt|Internal|Leased|Match"
               + "|Parked|Partial|Saved|SpaceInfo|Step)(\\$.*)?");
 
   /** Each package counts by itself, a module's root included. Meridian's index counts as one. */

@@ -302,6 +302,21 @@ public final class Space {
     return awaitHeld(async.unpark(Optional.empty(), true));
   }
 
+  /** Lists the taken tuples whose delivery was never confirmed. */
+  public InDoubt inDoubt(int most) {
+    return Futures.await(async.inDoubt(most));
+  }
+
+  /** Puts a tuple back that its taker never got, and returns whether it was still in doubt. */
+  public boolean returnInDoubt(String id) {
+    return awaitHeld(async.resolveInDoubt(Optional.of(id), false)).count() > 0;
+  }
+
+  /** Forgets a tuple that its taker did get, and returns whether it was still in doubt. */
+  public boolean discardInDoubt(String id) {
+    return awaitHeld(async.resolveInDoubt(Optional.of(id), true)).count() > 0;
+  }
+
   /** Each partition's figures. */
   public List<Stats> stats() {
     return Futures.await(async.stats());

@@ -11,6 +11,7 @@ import java.util.List;
  * @param oldestWaitMillis how long the oldest of those has waited
  * @param waitsFor what keeps it from being quiet, in words; empty when it is quiet
  * @param fired the tasks that it has ever committed, also of rules that are gone
+ * @param inDoubt the taken tuples whose delivery was not confirmed
  */
 public record Stats(
     long term,
@@ -26,7 +27,8 @@ public record Stats(
     List<TypeStats> types,
     List<RuleStats> rules,
     List<HotKey> hotKeys,
-    long fired) {
+    long fired,
+    long inDoubt) {
   /** How many tuples of a type it holds. */
   public record TypeStats(String type, long tuples) {}
 
@@ -70,6 +72,7 @@ public record Stats(
                     it.emits()))
             .toList(),
         reply.hotKeys().stream().map(it -> new HotKey(it.type(), it.key(), it.share())).toList(),
-        reply.fired());
+        reply.fired(),
+        reply.inDoubt());
   }
 }

@@ -87,6 +87,7 @@ class DamagedTextAndFilesTest {
               case Tokens.WatchCursor cursor -> cursor.first() + cursor.from().size() - 1;
               case Tokens.Leasehold held -> held.lease().partition();
               case Tokens.ParkedTask task -> task.partition();
+              case Tokens.InDoubt tuple -> tuple.partition();
               case Tokens.Issued _ -> -1;
             };
         assertThat(last).isBetween(0, SPEC.partitions() - 1);

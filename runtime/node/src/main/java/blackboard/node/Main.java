@@ -54,6 +54,7 @@ public final class Main {
           DataCommands.Await.class,
           DataCommands.Query.class,
           DataCommands.ParkedTasks.class,
+          DataCommands.TuplesInDoubt.class,
           ExplainCommand.class,
           BackupCommands.Save.class,
           BackupCommands.Load.class,

@@ -32,6 +32,8 @@ public enum FormatChange {
   OUTPUTS_AFTER_LOSS(7),
   /** The map remembers which data folder each member was admitted with. */
   ADMITTED_FOLDER(7),
+  /** A taken tuple is kept until its delivery is confirmed. */
+  TUPLES_IN_DOUBT(7),
   ;
 
   private final int level;

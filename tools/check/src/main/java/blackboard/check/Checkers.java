@@ -125,13 +125,21 @@ public final class Checkers {
       return;
     }
     atMost(ATOMIC, values(written(Result.SAVED)), tracedWrites, "was saved, but never committed");
+    // Only a taker that vanished may leave a tuple in doubt for good.
+    List<Record> gone = new ArrayList<>(taken);
+    Multiset<Value> unconfirmed = values(history.unconfirmed);
+    ending.inDoubt().stream()
+        .filter(it -> unconfirmed.remove(Value.of(ending.schema(), it)))
+        .forEach(gone::add);
     Multiset<Value> lost =
-        Multiset.of(overwrites.notRemovedByKey(tracedRemovals.without(values(taken).toList())));
+        Multiset.of(overwrites.notRemovedByKey(tracedRemovals.without(values(gone).toList())));
     for (Value value : tracedRemovals.distinct()) {
       verdict.check(
           ATOMIC,
           lost.count(value) == 0,
-          () -> value.decode(ending.schema()) + " was taken, but reached no client");
+          () ->
+              value.decode(ending.schema())
+                  + " was taken, but reached no client and is not in doubt");
     }
   }
 

@@ -12,13 +12,24 @@ import java.util.Optional;
  * @param tuples all that it holds, parked ones included
  * @param trace each partition's committed steps, if the space keeps them
  * @param timersElapsed whether every rule's {@code after} has passed for every tuple
+ * @param inDoubt the tuples that it lists so, but for those whose takers have given them back
  */
 public record Ending(
     List<Schema> revisions,
     List<Record> tuples,
     List<Record> parked,
     Optional<List<List<TraceEvent>>> trace,
-    boolean timersElapsed) {
+    boolean timersElapsed,
+    List<Record> inDoubt) {
+
+  public Ending(
+      List<Schema> revisions,
+      List<Record> tuples,
+      List<Record> parked,
+      Optional<List<List<TraceEvent>>> trace,
+      boolean timersElapsed) {
+    this(revisions, tuples, parked, trace, timersElapsed, List.of());
+  }
 
   Schema schema() {
     return revisions.getLast();

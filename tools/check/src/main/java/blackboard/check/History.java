@@ -67,6 +67,10 @@ public final class History {
   public final List<Watch> watches = new ArrayList<>();
   public final List<Take> takes = new ArrayList<>();
   public final List<GivenUp> givenUp = new ArrayList<>();
+
+  /** What takers got that then vanished without a word. An operator may return these. */
+  public final List<Record> unconfirmed = new ArrayList<>();
+
   public final List<Lease> leases = new ArrayList<>();
 
   /** The leased tuples whose completion was asked for. */

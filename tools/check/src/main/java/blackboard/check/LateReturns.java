@@ -14,8 +14,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A tuple may go back after its handover has run out only if its taker was cut off. The other
- * checkers excuse what follows from such a return, so this one does not take the trace's word.
+ * A tuple may go back after its handover has run out only if its taker was cut off or vanished. The
+ * other checkers excuse what follows from such a return, so this one does not take the trace's
+ * word.
  */
 final class LateReturns {
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(Timings.HANDOVER_MILLIS);
@@ -26,6 +27,7 @@ final class LateReturns {
     List<History.GivenUp> takes =
         history.givenUp.stream().filter(it -> wasCutOff(it.span(), history.cutOffs)).toList();
     Map<Integer, Record> excused = new HashMap<>();
+    Multiset<Value> unconfirmed = Multiset.of(ending.values(history.unconfirmed));
     for (List<TraceEvent> events : ending.trace().orElse(List.of())) {
       for (TraceEvent event : events) {
         if (event instanceof TraceEvent.Returned returned) {
@@ -33,6 +35,7 @@ final class LateReturns {
           verdict.check(
               ATOMIC,
               !returned.isLate()
+                  || unconfirmed.remove(value)
                   || excuse(
                       (Record) value.decode(ending.schema()), takes, excused, new HashSet<>()),
               () ->

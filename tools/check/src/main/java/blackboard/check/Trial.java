@@ -179,11 +179,19 @@ public final class Trial {
       Match<? extends Record> all = Match.of(type.recordClass().asSubclass(Record.class));
       reads.add(session.insist(space -> space.readAll(all)).thenAccept(tuples::addAll));
     }
+    List<Record> inDoubt = new ArrayList<>();
+    reads.add(
+        session
+            .insist(space -> space.inDoubt(AsyncSpace.MAX_PAGE))
+            .thenAccept(all ->
+                all.tuples().stream()
+                    .filter(it -> !it.reachedNobody())
+                    .forEach(it -> inDoubt.add(it.tuple()))));
     reads.add(session.insist(this::readParked).thenAccept(parked::addAll));
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> readTrace())
-        .thenApply(
-            trace -> new Ending(revisions, tuples, parked, trace, workload.timerWaitMillis() > 0));
+        .thenApply(trace ->
+            new Ending(revisions, tuples, parked, trace, workload.timerWaitMillis() > 0, inDoubt));
   }
 
   private CompletableFuture<List<Record>> readParked(AsyncSpace space) {

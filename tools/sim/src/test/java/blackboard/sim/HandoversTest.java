@@ -315,11 +315,9 @@ class HandoversTest {
     assertThat(script.readAll(Count.class)).containsExactly(new Count(1, 100));
   }
 
-  /** Expected to fail: after an hour the taker counts as dead, and its take as delivered. */
   @Test
-  void knownIssueACancelledTakeGivesNothingBackAfterACutOfOverAnHour() {
-    assertThat(rowsAfterCancelAndCut(Duration.ofMinutes(50))).containsExactly(new Count(1, 100));
-    assertThat(rowsAfterCancelAndCut(Duration.ofMinutes(70))).isEmpty();
+  void aCancelledTakeGivesBackAfterACutOfOverAnHour() {
+    assertThat(rowsAfterCancelAndCut(Duration.ofMinutes(70))).containsExactly(new Count(1, 100));
   }
 
   private List<Count> rowsAfterCancelAndCut(Duration cut) {

@@ -8,12 +8,14 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
+import blackboard.client.InDoubt;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.client.deploy.Deployer;
 import blackboard.client.takes.Handover;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cut-off taker gives back lies where the running program puts it, or is parked. */
@@ -98,30 +101,76 @@ class LateReturnsAcrossDeploysTest {
   private Runnable mend = () -> {};
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDeployIsRefusedWhileARowThatItWouldMoveMayComeBack(boolean inRuns) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aRowThatADeployHasMovedIsListedAndReturnsToItsNewKey(boolean inRuns, boolean comesBack) {
     begin(inRuns);
-    takeAndFallSilent(List.of(new User(FIRST)));
+    takeAndFallSilent(ids().mapToObj(User::new).toList());
+    script.await(upgrade(new Shifted(inRuns, SHIFT)));
+    if (comesBack) comeBackAndKeep(0);
+    AsyncSpace space = open();
+    assertThat(script.await(space.readAll(Match.of(User.class)))).isEmpty();
+    assertThat(script.await(space.inDoubt(COUNT)).tuples())
+        .hasSize(COUNT)
+        .allMatch(it -> it.reachedNobody() == comesBack);
+    script.await(space.write(new User(FIRST)));
 
-    assertThat(Depot.failureOf(script, upgrade(new Shifted(inRuns, SHIFT))))
-        .isInstanceOf(Refused.class)
-        .hasMessageContaining("User[id=7777]")
-        .hasMessageContaining("give back");
+    assertThat(script.await(space.resolveInDoubt(Optional.empty(), false)))
+        .isEqualTo(new InDoubt.Resolved(COUNT - 1, 1));
     comeBackAndKeep(0);
-    assertThat(script.await(script.space.readAll(Match.of(User.class).at(FIRST)))).hasSize(1);
+    assertThat(script.await(space.count(Match.of(User.class)))).isEqualTo(COUNT);
+    ids()
+        .forEach(id ->
+            assertThat(script.await(space.readAll(Match.of(User.class).at(id + SHIFT))))
+                .containsExactly(new User(id)));
+    assertThat(script.await(space.inDoubt(COUNT)).total()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOperatorsReturnBringsABagsTupleToItsNewKey(boolean inRuns) {
+    begin(inRuns);
+    takeAndFallSilent(ids().mapToObj(Job::new).toList());
+    script.await(upgrade(new Shifted(inRuns, SHIFT)));
+    AsyncSpace space = open();
+
+    assertThat(script.await(space.resolveInDoubt(Optional.empty(), false)))
+        .isEqualTo(new InDoubt.Resolved(COUNT, 0));
+    comeBackAndKeep(0);
+    assertThat(script.await(space.count(Match.of(Job.class)))).isEqualTo(COUNT);
+    ids()
+        .forEach(id ->
+            assertThat(script.await(space.readAll(Match.of(Job.class).at(id + SHIFT))))
+                .containsExactly(new Job(id)));
   }
 
   @Test
-  void soIsARollbackThatCouldNotReadIt() {
+  void aRowThatARollbackCannotReadStaysListedUntilAProgramCan() {
     script.await(upgrade(new TwoColors()));
-    takeAndFallSilent(List.of(new TwoColors.Lamp(FIRST, TwoColors.Color.GREEN)));
-
-    assertThat(Depot.failureOf(script, upgrade(new OneColor()))).hasMessageContaining("give back");
-    script.await(script.space.write(new TwoColors.Lamp(FIRST, TwoColors.Color.RED)));
+    var lamp = new TwoColors.Lamp(FIRST, TwoColors.Color.GREEN);
+    takeAndFallSilent(List.of(lamp));
     script.await(upgrade(new OneColor()));
     comeBackAndKeep(0);
-    assertThat(script.await(open().readAll(Match.of(OneColor.Lamp.class))))
-        .containsExactly(new OneColor.Lamp(FIRST, OneColor.Color.RED));
+
+    assertThat(script.await(open().readAll(Match.of(OneColor.Lamp.class)))).isEmpty();
+    assertThat(script.await(open().resolveInDoubt(Optional.empty(), false)))
+        .isEqualTo(new InDoubt.Resolved(0, 1));
+    script.await(upgrade(new TwoColors()));
+    script.await(open().resolveInDoubt(Optional.empty(), false));
+    assertThat(script.await(open().readAll(Match.of(TwoColors.Lamp.class)))).containsExactly(lamp);
+  }
+
+  @Test
+  void beforeLevelSevenADeployIsRefusedWhileARowThatItWouldMoveMayComeBack() {
+    script = new Script(3, 3, new Shifted(false, 0), FormatLevel.FLOOR);
+    takeAndFallSilent(List.of(new User(FIRST)));
+
+    assertThat(Depot.failureOf(script, upgrade(new Shifted(false, SHIFT))))
+        .isInstanceOf(Refused.class)
+        .hasMessageContaining("User[id=7777]")
+        .hasMessageContaining("give back");
+    script.finalizeUpgrade();
+    comeBackAndKeep(0);
+    assertThat(script.await(script.space.readAll(Match.of(User.class).at(FIRST)))).hasSize(1);
   }
 
   @ParameterizedTest

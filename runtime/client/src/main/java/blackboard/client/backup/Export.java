@@ -94,6 +94,21 @@ public final class Export<T> {
     return new Export<>(open, pages, reader).run();
   }
 
+  public static CompletableFuture<?> ofDoubts(
+      OpenSpace open, long version, Reader<Content> reader) {
+    long millis = open.client.settings.timeoutMillis();
+    Pages<Content> pages =
+        (partition, after) ->
+            open.partitions
+                .read(
+                    partition,
+                    new Request.ExportDoubts(version, after),
+                    Reply.Exported.class,
+                    millis)
+                .thenApply(Page::of);
+    return new Export<>(open, pages, reader).run();
+  }
+
   public static CompletableFuture<?> ofMemos(OpenSpace open, long version, Reader<Memo> reader) {
     long millis = open.client.settings.timeoutMillis();
     Pages<Memo> pages =

@@ -6,6 +6,7 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.transport.Futures;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,6 +58,17 @@ public final class OpenTakes {
       }
     }
     return Futures.ended(ends);
+  }
+
+  /**
+   * Completes once the partitions know what became of the takes that have ended for their callers.
+   */
+  public synchronized CompletableFuture<Boolean> settled() {
+    return Futures.ended(
+        open.entrySet().stream()
+            .filter(it -> it.getKey().isDone())
+            .<CompletableFuture<?>>map(Map.Entry::getValue)
+            .toList());
   }
 
   /** Completes once a take has nothing left to give back. */

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a take or a lease got, on its way to whoever asked. Its holder says how many tuples have
  * arrived there, and all others go back as they were, with those that the record refused. Under an
- * idempotency key they stay where a repeat of the call finds them.
+ * idempotency key they stay where a repeat of the call finds them, and are confirmed only if all
+ * have arrived.
  */
 @Internal
 public final class Handover<T> implements OpenTakes.Undecided {
@@ -198,6 +199,15 @@ public final class Handover<T> implements OpenTakes.Undecided {
     }
   }
 
+  /** For a holder that will never know whether the tuples arrived. They fall into doubt. */
+  public synchronized void leaveInDoubt() {
+    if (!decided) {
+      decided = true;
+      if (successor != null) successor.leaveInDoubt();
+      Futures.pipe(goingBack, ended);
+    }
+  }
+
   /** Keeps none, and completes once they are back. */
   public CompletableFuture<Boolean> keepNone() {
     keep(0);
@@ -237,6 +247,15 @@ public final class Handover<T> implements OpenTakes.Undecided {
               Futures.isRefusal(failure, Reason.EXPIRED)
                   ? sendEnd(handed, back, then, OptionalLong.empty())
                   : CompletableFuture.failedFuture(failure));
+    }
+    if (outcome.reply() instanceof Reply.Delivered it
+        && it.unconfirmed().isPresent()
+        && then == Then.END
+        && returned.isEmpty()
+        && wentBack.isEmpty()) {
+      return space.client.onLoop(() ->
+          space.partitions.changeUntilAnswered(
+              outcome.partition(), (id, _) -> new Request.Confirm(id, it.unconfirmed().get())));
     }
     if (outcome.reply() instanceof Reply.Delivered it && !keyed && !returned.isEmpty()) {
       List<Lease> leases = returned.stream().mapToObj(it.taken().leases()::get).toList();

@@ -324,7 +324,7 @@ public final class Router {
       } catch (GivenUp _) {
         fail(Reason.UNAVAILABLE, GivenUp.MESSAGE);
         return;
-      } catch (InDoubt _) {
+      } catch (CallerUnseen _) {
         sendLater(node, address);
         return;
       }
@@ -369,7 +369,7 @@ public final class Router {
     private void sendLater(int node, String address) {
       int triesSoFar = pursuit.tries();
       asked = 0;
-      lastLoss = InDoubt.MESSAGE;
+      lastLoss = CallerUnseen.MESSAGE;
       network.schedule(
           DOUBT_MILLIS,
           () -> {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Explanation;
+import blackboard.client.InDoubt;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.client.Step;
@@ -20,6 +21,8 @@ import blackboard.client.typing.Types;
 import blackboard.program.Layout;
 import blackboard.program.StackText;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.DoubtId;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.TraceEvent;
@@ -120,6 +123,38 @@ public final class Inspection {
     return partitions.ask(partition, list, Reply.ParkedTasks.class, 0, timeoutMillis);
   }
 
+  public CompletableFuture<InDoubt> inDoubt(Types types, int most) {
+    var listing =
+        new Listing<Reply.Doubt>(
+            most,
+            it -> it.tuple().bytes().length,
+            (partition, left, last) ->
+                doubtsAt(partition, last.map(it -> it.id().next()).orElse(DoubtId.FIRST), left)
+                    .thenApply(Reply.Doubts::listed));
+    return open.client.onLoop(() ->
+        partitions
+            .fanOut(
+                partitions.count,
+                timeoutMillis,
+                () ->
+                    partitions.onAll(
+                        p -> doubtsAt(p, DoubtId.FIRST, 0).thenApply(Reply.Doubts::total)))
+            .thenCompose(counts ->
+                listing
+                    .from(0, counts)
+                    .thenApply(listed ->
+                        new InDoubt(
+                            Math.max(listed.size(), counts.stream().mapToLong(it -> it).sum()),
+                            listed.stream()
+                                .map(it -> describe(types, it.partition(), it.item()))
+                                .toList()))));
+  }
+
+  private CompletableFuture<Reply.Doubts> doubtsAt(int partition, DoubtId first, int most) {
+    return partitions.ask(
+        partition, new Request.ListDoubts(first, most), Reply.Doubts.class, 0, timeoutMillis);
+  }
+
   private record Listed<T>(int partition, T item) {}
 
   /** Gets some of a partition's items that follow the last; none once they have run out. */
@@ -188,16 +223,28 @@ public final class Inspection {
         partition,
         task.rule(),
         type,
-        trigger(types, task),
+        recordOf(types, task.type(), task.trigger().bytes()),
         failure.error(),
         failure.stack());
   }
 
-  private Record trigger(Types types, Reply.ParkedTask task) {
-    if (types.schema.type(task.type()) == null) {
+  private InDoubt.Item describe(Types types, int partition, Reply.Doubt doubt) {
+    Content.InDoubt it = doubt.tuple();
+    return new InDoubt.Item(
+        Tokens.write(new Tokens.InDoubt(partitions.space, partition, doubt.id()), partitions),
+        partition,
+        types.nameOf(it.type()),
+        recordOf(types, it.type(), it.bytes()),
+        it.ageMillis(),
+        it.reachedNobody(),
+        Resolving.obstacle(doubt.way()));
+  }
+
+  private Record recordOf(Types types, int type, byte[] bytes) {
+    if (types.schema.type(type) == null) {
       return new Parked.Unreadable("the program has left this type out");
     }
-    var decoded = Decoding.one(types.bind(task.type()), Record.class, task.trigger().bytes(), room);
+    var decoded = Decoding.one(types.bind(type), Record.class, bytes, room);
     return decoded.refused().isEmpty()
         ? decoded.tuples().getFirst()
         : new Parked.Unreadable(decoded.error());

@@ -101,11 +101,6 @@ final class LoadMeter {
     return gauge == null ? 0 : gauge.partition.storedBytes();
   }
 
-  long parked(Group group) {
-    Gauge gauge = gauges.get(group);
-    return gauge == null ? 0 : gauge.partition.load().parked();
-  }
-
   Readings readings(ClusterMap map, boolean missesControl) {
     var replicas = new LinkedHashMap<LocalSpace, List<Partition>>();
     for (Gauge gauge : gauges.values()) {
@@ -307,5 +302,15 @@ final class LoadMeter {
 
   private static boolean differs(long old, long now, long noise) {
     return Math.abs(old - now) >= Math.max(noise, Math.max(old, now) / 8);
+  }
+
+  long parked(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.load().parked();
+  }
+
+  long inDoubt(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.load().inDoubt();
   }
 }

@@ -48,6 +48,8 @@ final class CallDispatcher {
       case Request.Explain _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.ListParked list ->
           outgoing.answerIfLeading(caller, report.inspection().parked(list));
+      case Request.ListDoubts list ->
+          outgoing.answerIfLeading(caller, report.inspection().doubts(list));
       case Request.GetStats() ->
           outgoing.answer(caller, report.inspection().stats(parts.term, busyNanos.getAsLong()));
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));

@@ -18,10 +18,13 @@ final class LastFigures {
     return figures;
   }
 
-  void renewIfDue(Leader leader, long parked, long nowNanos) {
+  void renewIfDue(Leader leader, Partition.Load load, long nowNanos) {
     Optional<Reply.Stats> last = figures;
-    // An alert goes by whether any task is parked, so that is never left for later.
-    if (last.isEmpty() || nowNanos - dueNanos >= 0 || (last.get().parked() > 0) != (parked > 0)) {
+    // An alert goes by whether anything is parked or in doubt, so that is never left for later.
+    if (last.isEmpty()
+        || nowNanos - dueNanos >= 0
+        || (last.get().parked() > 0) != (load.parked() > 0)
+        || (last.get().inDoubt() > 0) != (load.inDoubt() > 0)) {
       figures = leader.figures();
       dueNanos = nowNanos + REST_NANOS + REST_NANOS_PER_TASK * leader.backlog();
     }

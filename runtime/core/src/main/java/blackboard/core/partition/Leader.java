@@ -450,7 +450,12 @@ final class Leader {
     // A call that waits may be a taker's, which asks again for a reply that was lost.
     boolean holdsUp =
         outgoing.holdsUpAnswers() || (parts.mode() == Mode.CUTTING && calls.hasArrivals());
-    return engine.handovers().expire(holdsUp, log.committedCount(), parts.returns::lapsed);
+    return engine
+        .handovers()
+        .expire(
+            holdsUp,
+            log.committedCount(),
+            (handover, stored) -> calls.lapsed(handover, stored, engine));
   }
 
   /** Whether standing still for a cut keeps anything waiting. */

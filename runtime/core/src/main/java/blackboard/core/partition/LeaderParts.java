@@ -19,7 +19,6 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
-import blackboard.core.verbs.Returns;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
@@ -46,7 +45,6 @@ final class LeaderParts {
   final Receivers receivers;
   final Senders senders;
   final Calls calls;
-  final Returns returns;
   final Revisions revisions;
   final Regrouper regrouper;
   final IndexBuilder indexBuilder;
@@ -89,7 +87,6 @@ final class LeaderParts {
     calls =
         new Calls(
             context, term, ledger, outgoing, senders, surroundings, this::isBacklogged, inspection);
-    returns = new Returns(context);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
     indexBuilder = new IndexBuilder(context, ledger, surroundings);

@@ -29,6 +29,7 @@ import blackboard.core.store.Delta;
 import blackboard.core.store.HeldStates;
 import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.DoubtList;
 import blackboard.core.verbs.Refusal;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -65,6 +66,7 @@ public final class Partition implements Machine {
    * @param busyNanos the time spent leading, in all terms
    * @param backlog the tasks that wait for their turn, if this replica leads
    * @param parked the tasks that have failed, if this replica leads
+   * @param inDoubt the taken tuples whose delivery was not confirmed, likewise
    * @param stall which rule can make no progress for lack of room, if this replica leads
    * @param runWait present if this replica leads, and its space works in runs
    */
@@ -72,6 +74,7 @@ public final class Partition implements Machine {
       long busyNanos,
       long backlog,
       long parked,
+      long inDoubt,
       long sizeBytes,
       Optional<String> stall,
       Optional<RunWait> runWait) {}
@@ -121,7 +124,7 @@ public final class Partition implements Machine {
   private long rankedPutBytes = -1;
   private long trimNanos;
   private boolean mayTrimLater;
-  private volatile Load load = new Load(0, 0, 0, 0, Optional.empty(), Optional.empty());
+  private volatile Load load = new Load(0, 0, 0, 0, 0, Optional.empty(), Optional.empty());
 
   /** Only the parts of {@code spec} that no revision changes are used. */
   public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
@@ -396,16 +399,23 @@ public final class Partition implements Machine {
     load =
         term == null || leader == null
             ? new Load(
-                earlierBusyNanos, 0, 0, footprint.sizeBytes(), Optional.empty(), Optional.empty())
+                earlierBusyNanos,
+                0,
+                0,
+                0,
+                footprint.sizeBytes(),
+                Optional.empty(),
+                Optional.empty())
             : new Load(
                 earlierBusyNanos + leader.busyNanos(),
                 leader.backlog(),
                 Tuples.parkedCount(term.log.newest()),
+                new DoubtList(term.log.newest()).count(),
                 footprint.sizeBytes(),
                 leader.stall(),
                 leader.runWait(now));
     if (leader != null) {
-      lastFigures.renewIfDue(leader, load.parked(), now);
+      lastFigures.renewIfDue(leader, load, now);
     }
     return mayTrimLater || committed.isBehind() || isBehindItsNode() || footprint.hasReservation()
         ? Math.min(dueMillis, TRIM_MILLIS)

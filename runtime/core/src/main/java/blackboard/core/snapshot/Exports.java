@@ -285,6 +285,7 @@ public final class Exports {
           case Edit.Add add -> add.parcels().stream().map(Exports::written);
           case Edit.Arrive sent -> sent.parcels().stream().map(Exports::written);
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
+          case Edit.Reclaim _ -> Stream.empty();
           case Edit.GiveBack back -> back.parcels().stream().map(Exports::returned);
           case Edit.PutBack back -> back.parcelsDueIn(state).stream().map(Exports::returned);
           case Edit.Release _ -> Stream.empty();

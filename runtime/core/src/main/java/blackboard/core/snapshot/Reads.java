@@ -6,6 +6,7 @@ import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.DoubtList;
 import blackboard.core.verbs.Memos;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Search;
@@ -59,6 +60,7 @@ public final class Reads {
       case Request.Changes changes -> changes(state, changes);
       case Request.Fetch fetch -> fetch(state, fetch);
       case Request.Export export -> Exports.page(state, export);
+      case Request.ExportDoubts export -> new DoubtList(state).export(export);
       case Request.ExportMemos export -> Memos.page(state, export);
       case Request.ScanTrace trace -> {
         var events = new ArrayList<TraceEvent>();

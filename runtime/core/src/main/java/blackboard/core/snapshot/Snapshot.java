@@ -15,6 +15,7 @@ import blackboard.core.room.Surroundings;
 import blackboard.core.store.HeldState;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.DoubtList;
 import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
@@ -137,6 +138,13 @@ final class Snapshot {
     chunks.scanAt(Trees.LATE, Trees.LATE_RETURNS, 0, 0, rows::add);
     for (Row row : rows) {
       putBack((Edit.PutBack) Edit.CODEC.decode(row.bytes()), whole, schema, growth);
+    }
+    rows.clear();
+    chunks.scan(
+        Trees.LATE, Trees.LATE_DOUBTS, 0, 0, it -> it.high() == Trees.LATE_DOUBTS && rows.add(it));
+    for (Row row : rows) {
+      new DoubtList(whole).addLate(row, schema);
+      growth.makeRoom();
     }
     Handovers.arrivals(state).forEach(add);
     rows.clear();

@@ -115,6 +115,8 @@ final class Attempts {
     }
     if (Changes.joinsNextRun(change) || recallsSave(change, known)) {
       changes.leases().acknowledge(call, known, turn.engine());
+    } else if (change instanceof Request.Take || change instanceof Request.Withdraw) {
+      outgoing.answer(call.caller, changes.doubts().replay(known));
     } else {
       outgoing.answer(call.caller, known);
     }

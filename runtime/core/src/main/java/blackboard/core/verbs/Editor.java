@@ -8,6 +8,7 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
+import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -89,6 +90,13 @@ record Editor(
 
   static Refusal held() {
     return new Refusal(Reply.Why.BUSY, "a deploy is checking the stored tuples; try again");
+  }
+
+  /** In runs, has one begin, so that the next backup sees a change of the bookkeeping. */
+  void wantVersion(Schema schema) {
+    if (schema.inRuns()) {
+      Inbox.file(new Edit.Add(List.of()), order.run(), context, ledger);
+    }
   }
 
   Reply saved() {

@@ -101,6 +101,10 @@ final class Imports {
       if (content.type() < 0 || content.type() >= layout.types().size()) {
         throw Refusal.invalid("the backup's program has no tuple type " + content.type());
       }
+      if (content instanceof Content.InDoubt) {
+        // Its key may be an earlier program's.
+        continue;
+      }
       Layout.Type type = layout.types().get(content.type());
       if (partitionOf(type, content.position().key()) != context.partition) {
         throw Refusal.invalid(
@@ -132,6 +136,7 @@ final class Imports {
     Parcel parcel = parcel(content);
     switch (content) {
       case Content.Stored stored -> addStored(stored, parcel);
+      case Content.InDoubt doubt -> DoubtList.restore(doubt, layout, context);
       case Content.WaitingTuple _ -> addWaiting(new Edit.Add(List.of(parcel)));
       case Content.WaitingReturn _ -> addWaiting(new Edit.GiveBack(List.of(parcel)));
       case Content.WaitingRemoval _ -> addWaiting(new Edit.Remove(parcel.spot(), parcel.row()));

@@ -45,7 +45,8 @@ public record LeaderInspection(
         engine.ruleStats(),
         hotKeys,
         engine.firedInAll(),
-        code.at(context.level()));
+        code.at(context.level()),
+        new DoubtList(store).count());
   }
 
   /** Adds a stretch's matches to those of the earlier ones. The reply holds them all. */
@@ -71,6 +72,10 @@ public record LeaderInspection(
 
   private Outcome explained(List<Reply.Explanation> found) {
     return new Outcome.Ready(new Reply.Explained(found, phase.revision()));
+  }
+
+  public Reply doubts(Request.ListDoubts list) {
+    return new DoubtList(context.store).list(list, engine.schema(), context);
   }
 
   public Reply parked(Request.ListParked list) {

@@ -66,7 +66,7 @@ final class ProgramNeeds {
       }
       case Request.RemoveUpTo it -> allows(limit, it.removal(), schema);
       case Request.Unpark it -> !it.drop();
-      case Request.Take _, Request.Drain _ -> false;
+      case Request.Take _, Request.Drain _, Request.Resolve _, Request.Rehome _ -> false;
       // Whoever took tuples before a deploy brought the limit must be able to settle them.
       case Request.Complete it ->
           it.completions().stream()
@@ -76,7 +76,7 @@ final class ProgramNeeds {
           it.take().isPresent()
               || it.returned().stream()
                   .allMatch(one -> allows(limit, new Tuple(it.type(), one.bytes()), schema));
-      case Request.Renew _, Request.Withdraw _, Request.Remember _ -> true;
+      case Request.Renew _, Request.Confirm _, Request.Withdraw _, Request.Remember _ -> true;
       case Request.StartWatch _, Request.StopWatch _ -> true;
       case Request.Import _, Request.ImportPiece _, Request.ImportMemos _ -> false;
     };

@@ -12,6 +12,7 @@ import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,19 @@ final class ReplyLog {
       }
     }
     return latest;
+  }
+
+  /** The row of the next reply that is added. */
+  long nextRow() {
+    prepare();
+    return nextRow;
+  }
+
+  static byte[] replyAt(Store store, long row) {
+    var in = new Input(Objects.requireNonNull(store.get(Trees.SESSIONS, KEY, KEY, row)));
+    var _ = readSession(in);
+    long _ = in.varLong();
+    return in.raw(in.remaining());
   }
 
   static boolean holds(Row row) {

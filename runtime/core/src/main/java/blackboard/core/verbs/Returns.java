@@ -24,10 +24,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a partition keeps so that taken tuples can go back, and do so once, also after a cut that
- * outlasts ordinary replies. When a handover lapses, the reply to its take is kept for longer,
- * since the taker may never have got it. And until its whole end has come, a <i>receipt</i> says
- * which return was the last. Both are rows of {@link Sessions}, which sweeps them.
+ * For the handovers that began before level 7, which leave nothing in the {@link DoubtList}: what a
+ * partition keeps so that taken tuples can go back, and do so once, also after a cut that outlasts
+ * ordinary replies. When a handover lapses, the reply to its take is kept for longer, since the
+ * taker may never have got it. And until its whole end has come, a <i>receipt</i> says which return
+ * was the last. Both are rows of {@link Sessions}, which sweeps them.
  *
  * <p>A table's row cannot be parked, so a deploy must judge those that may come back. For that the
  * reply to their take is pinned, and the take is listed once it has lapsed.
@@ -49,13 +50,13 @@ public final class Returns {
   private final Store store;
   private final Sessions sessions;
 
-  public Returns(Context context) {
+  Returns(Context context) {
     store = context.store;
     sessions = new Sessions(context);
   }
 
   /** For a handover whose taker has fallen silent. */
-  public void lapsed(long handover, Handovers.Stored stored) {
+  void lapsed(long handover, Handovers.Stored stored) {
     byte[] reply = sessions.find(stored.session(), stored.sequence());
     if (reply != null) {
       sessions.keep(stored.session(), stored.sequence(), reply, Timings.KEEP_LAPSED_TAKE_MILLIS);
@@ -64,13 +65,17 @@ public final class Returns {
     keepReceipt(handover, receipt == null ? NO_RETURN : SEQUENCES.decode(receipt));
     if (!stored.rows().isEmpty()) {
       var take = new Take(stored.type(), stored.session(), stored.sequence());
-      sessions.pin(take.session, take.sequence);
+      sessions.pin(take.session, take.sequence, Timings.KEEP_LAPSED_TAKE_MILLIS);
       sessions.keep(LAPSED, handover, TAKES.encode(take), Timings.KEEP_LAPSED_TAKE_MILLIS);
     }
   }
 
   void handedRows(RequestId take) {
-    sessions.pin(take.session(), take.sequence());
+    sessions.pin(take.session(), take.sequence(), Timings.KEEP_LAPSED_TAKE_MILLIS);
+  }
+
+  boolean hasReceipt(long handover) {
+    return sessions.find(RECEIPTS, handover) != null;
   }
 
   /** The rows of one of {@link #LAPSED} that would be stored if they came back now. */
@@ -132,7 +137,7 @@ public final class Returns {
     return tuples.stream().filter(it -> places.contains(it.position())).toList();
   }
 
-  private static Optional<List<Away>> handed(Store store, Key session, long take, long handover) {
+  static Optional<List<Away>> handed(Store store, Key session, long take, long handover) {
     byte[] stored = Sessions.find(store, session, take);
     return stored != null
             && Outgoing.REPLIES.decode(stored) instanceof Reply.Handed handed

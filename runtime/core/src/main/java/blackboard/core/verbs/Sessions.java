@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,9 +151,25 @@ final class Sessions {
     }
   }
 
-  /** Keeps a reply though its client is done with it, until it is swept. */
-  void pin(Key session, long sequence) {
-    keep(pinsOf(session), sequence, new byte[0], Timings.KEEP_LAPSED_TAKE_MILLIS);
+  long nextSharedRow() {
+    return replyLog.nextRow();
+  }
+
+  /** Changes the reply that repeats under an idempotency key get, if there still is one. */
+  void amendShared(Key session, long sequence, UnaryOperator<Reply> change) {
+    var id = new RequestId(session, sequence, 0, 0);
+    ReplyLog.Entry logged = replyLog.find(id);
+    if (logged != null) {
+      byte[] reply = Outgoing.REPLIES.encode(change.apply(Outgoing.REPLIES.decode(logged.reply())));
+      if (!Arrays.equals(reply, logged.reply())) {
+        record(id, reply, logged.millis() - context.clockMillis);
+      }
+    }
+  }
+
+  /** Keeps a reply for so long, though its client is done with it. */
+  void pin(Key session, long sequence, long millis) {
+    keep(pinsOf(session), sequence, new byte[0], millis);
   }
 
   void unpin(Key session, long sequence) {
@@ -367,7 +384,9 @@ final class Sessions {
     long endMillis =
         writtenMillis + (shared ? Timings.KEEP_SHARED_ID_MILLIS : Timings.KEEP_REPLY_MILLIS);
     if (endMillis < context.clockMillis) {
-      store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
+      if (shared || find(pinsOf(new Key(row.high(), row.low())), row.row()) == null) {
+        store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
+      }
       return;
     }
     if (shared && row.bytes().length > SMALL_ROW_BYTES && !ReplyLog.holdsUse(row)) {

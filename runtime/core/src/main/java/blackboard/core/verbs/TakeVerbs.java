@@ -15,6 +15,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Away;
@@ -23,6 +24,7 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +39,9 @@ record TakeVerbs(
     Surroundings surroundings,
     Editor editor,
     Leases leases,
-    Earmarks earmarks) {
+    Earmarks earmarks,
+    Sessions sessions,
+    DoubtVerbs doubts) {
   private static final int LEAST_REPLY_BYTES = 64 << 10;
 
   Outcome drain(Request.Drain drain, Turn turn) {
@@ -103,6 +107,9 @@ record TakeVerbs(
     if (take.taker().mayGiveBack() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
       return handOver(take.id(), type, rows, turn.engine());
     }
+    if (keepsDoubts() && take.id().isShared() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
+      return deliver(take.id(), type, rows, turn.engine());
+    }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
     var counts = new ArrayList<Integer>();
@@ -120,6 +127,22 @@ record TakeVerbs(
     return new Reply.Delivered(new Reply.Taken(tuples, granted), counts, List.of());
   }
 
+  private boolean keepsDoubts() {
+    return context.level().has(FormatChange.TUPLES_IN_DOUBT);
+  }
+
+  private Reply deliver(RequestId take, TupleType type, List<Row> rows, Engine engine) {
+    List<Away> tuples = rows.stream().map(row -> Tuples.away(context.store, type, row)).toList();
+    for (Row row : rows) {
+      new Edit.Remove(new Spot(type.id(), row.high(), row.low()), row.row()).make(context, engine);
+    }
+    return new Reply.Delivered(
+        new Reply.Taken(tuples.stream().map(Away::bytes).toList(), List.of()),
+        List.of(),
+        List.of(),
+        Optional.of(doubts.unconfirmed().begin(take, type, tuples)));
+  }
+
   private Reply handOver(RequestId take, TupleType type, List<Row> rows, Engine engine) {
     List<Away> tuples = rows.stream().map(row -> Tuples.away(context.store, type, row)).toList();
     // A pause does not wait for this take, and the next program may see the type's keys whole.
@@ -135,11 +158,15 @@ record TakeVerbs(
         spots.add(spot);
       }
     }
-    List<Position> places = type.isBag() ? List.of() : tuples.stream().map(Away::position).toList();
-    if (!type.isBag()) {
+    List<Position> places = List.of();
+    if (keepsDoubts()) {
+      sessions.pin(take.session(), take.sequence(), Timings.KEEP_FOR_GOOD_MILLIS);
+    } else if (!type.isBag()) {
+      places = tuples.stream().map(Away::position).toList();
       new Returns(context).handedRows(take);
     }
-    long handover = engine.handovers().begin(ledger.version(), type.id(), spots, places, take);
+    long handover =
+        engine.handovers().begin(ledger.version(), type.id(), spots, places, take, keepsDoubts());
     return new Reply.Handed(handover, tuples);
   }
 
@@ -147,13 +174,20 @@ record TakeVerbs(
     var returns = new Returns(context);
     Handovers handovers = turn.engine().handovers();
     Optional<Handovers.Stored> open = handovers.find(end.handover());
-    if (returns.isDue(end, open.isPresent())) {
-      Optional<Outcome> wait = putBack(end, open, turn);
-      if (wait.isPresent()) {
-        return wait.get();
+    Optional<Outcome> wait;
+    if (open.isPresent() && open.get().keepsDoubts()) {
+      wait = endInTime(end, open.get(), turn);
+    } else if (open.isEmpty() && keepsDoubts() && !returns.hasReceipt(end.handover())) {
+      wait = doubts.endLate(end, turn);
+    } else {
+      wait = returns.isDue(end, open.isPresent()) ? putBack(end, open, turn) : Optional.empty();
+      if (wait.isEmpty()) {
+        returns.note(end, open);
       }
     }
-    returns.note(end, open);
+    if (wait.isPresent()) {
+      return wait.get();
+    }
     if (end.isWhole()) {
       handovers.end(end.handover());
       earmarks.end(end.handover());
@@ -168,6 +202,39 @@ record TakeVerbs(
       earmarks.prolong(end.handover());
     }
     return new Ready(editor.saved());
+  }
+
+  private Optional<Outcome> endInTime(Request.EndHandover end, Handovers.Stored open, Turn turn) {
+    // A call's tuples go back together, so the first tells whether an earlier copy has counted.
+    if (!end.returned().isEmpty()
+        && !open.returned().contains(end.returned().getFirst().position())) {
+      Optional<Outcome> wait = putBack(end, Optional.of(open), turn);
+      if (wait.isPresent()) {
+        return wait;
+      }
+      if (!end.isWhole() && !end.earmarks()) {
+        turn.engine()
+            .handovers()
+            .returned(end.handover(), end.returned().stream().map(Away::position).toList());
+      }
+    }
+    if (end.isWhole() || end.earmarks()) {
+      sessions.unpin(open.session(), open.sequence());
+    }
+    return Optional.empty();
+  }
+
+  /** For a handover whose taker has fallen silent. */
+  void lapsed(long handover, Handovers.Stored stored, Schema schema) {
+    if (stored.keepsDoubts()) {
+      doubts.lapsed(handover, stored, schema);
+    } else {
+      new Returns(context).lapsed(handover, stored);
+    }
+  }
+
+  static boolean hasLeftVersionOf(Handovers.Stored open, Ledger ledger) {
+    return Math.max(open.version(), ledger.life().start().version()) < ledger.version();
   }
 
   /** Puts the tuples back, or else returns what that must wait for. */
@@ -205,7 +272,7 @@ record TakeVerbs(
       surroundings.returnedLate(tuples.size());
       return Optional.empty();
     }
-    if (Math.max(open.get().version(), ledger.life().start().version()) < ledger.version()) {
+    if (hasLeftVersionOf(open.get(), ledger)) {
       // That version has not closed, and its snapshot must not lack them.
       context.store.put(
           Trees.LATE, Trees.LATE_RETURNS, 0, context.newNumber(), Edit.CODEC.encode(back));

@@ -145,6 +145,7 @@ class RemovalTest {
         "",
         true,
         0,
+        0,
         0);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,6 +85,7 @@ record StatusReport(
    * One space.
    *
    * @param failedTasks null unless every partition has a leader to count them
+   * @param tuplesInDoubt likewise
    * @param runWaitMs how long its oldest run has waited, or 0
    */
   record SpaceLine(
@@ -93,14 +95,20 @@ record StatusReport(
       int replicas,
       long healthyPartitions,
       @Nullable Long failedTasks,
+      @Nullable Long tuplesInDoubt,
       long runWaitMs) {
     String failures() {
       if (failedTasks == null) {
         return "; failed tasks: unknown";
       }
-      return failedTasks == 0
+      return counted("failed tasks", failedTasks, "parked")
+          + counted("tuples in doubt", tuplesInDoubt, "in-doubt");
+    }
+
+    private static String counted(String what, @Nullable Long count, String command) {
+      return count == null || count == 0
           ? ""
-          : "; failed tasks: " + failedTasks + ", which 'blackboard parked' lists";
+          : "; %s: %d, which 'blackboard %s' lists".formatted(what, count, command);
     }
   }
 
@@ -152,7 +160,8 @@ record StatusReport(
               space.partitions().size(),
               found.map().replicasOf(space.spec().id()),
               healthy,
-              failedTasks(found, space.spec().id()),
+              total(found, space.spec().id(), NodeStatus.Replica::parked),
+              total(found, space.spec().id(), NodeStatus.Replica::inDoubt),
               waits.millis(space.spec().name())));
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
@@ -188,14 +197,15 @@ record StatusReport(
   }
 
   /** A deposed leader may not know it yet, so each partition is counted once. */
-  private static @Nullable Long failedTasks(Health health, int space) {
+  private static @Nullable Long total(
+      Health health, int space, Function<NodeStatus.Replica, Long> figure) {
     if (health.groups().stream().anyMatch(g -> g.group().space() == space && g.leader() == 0)) {
       return null;
     }
     return health.nodes().values().stream()
         .flatMap(node -> node.replicas().stream())
         .filter(replica -> replica.group().space() == space)
-        .collect(Collectors.toMap(NodeStatus.Replica::group, NodeStatus.Replica::parked, Math::max))
+        .collect(Collectors.toMap(NodeStatus.Replica::group, figure, Math::max))
         .values()
         .stream()
         .reduce(0L, Long::sum);

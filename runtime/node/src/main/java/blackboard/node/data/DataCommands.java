@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Events;
+import blackboard.client.InDoubt;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.client.Progress;
@@ -483,6 +484,53 @@ public final class DataCommands {
       print(parked.tasks());
       if (parked.total() > parked.tasks().size())
         note("These are " + parked.tasks().size() + " of " + parked.total() + ".");
+      return true;
+    }
+  }
+
+  /** {@code blackboard in-doubt}. */
+  @Command(
+      name = "in-doubt",
+      description =
+          "Lists the taken tuples whose delivery was never confirmed, or returns or discards them.")
+  public static final class TuplesInDoubt extends SpaceCommand {
+    @Option(
+        names = "--return",
+        paramLabel = "ID|all",
+        description =
+            "Puts a tuple back that its taker never got. Exits with 3 if any cannot go back.")
+    private Optional<String> back = Optional.empty();
+
+    @Option(
+        names = "--discard",
+        paramLabel = "ID|all",
+        description = "Forgets a tuple that its taker did get.")
+    private Optional<String> discard = Optional.empty();
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description = "Lists at most this many. Default: ${DEFAULT-VALUE}.")
+    private int limit = 100;
+
+    @Override
+    boolean run(Space space) {
+      if (back.isPresent() && discard.isPresent())
+        throw new CommandException("give --return or --discard, not both");
+      Optional<String> tuple = back.or(() -> discard);
+      if (tuple.isPresent()) {
+        InDoubt.Resolved resolved =
+            space
+                .async()
+                .resolveInDoubt(tuple.filter(id -> !id.equals("all")), discard.isPresent())
+                .join();
+        print(List.of(Documents.resolved(resolved, discard.isPresent())));
+        return resolved.left() == 0;
+      }
+      InDoubt listed = space.inDoubt(limit);
+      print(Documents.tuples(listed));
+      if (listed.total() > listed.tuples().size())
+        note("These are " + listed.tuples().size() + " of " + listed.total() + ".");
       return true;
     }
   }

@@ -1,6 +1,7 @@
 package blackboard.node.data;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.InDoubt;
 import blackboard.client.Progress;
 import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
@@ -8,6 +9,7 @@ import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -28,6 +30,33 @@ public final class Documents {
         object("finished", progress.finished(), "failed_tasks", progress.parked());
     if (!progress.finished()) document.put("reason", progress.reason());
     return document;
+  }
+
+  public static List<Map<String, Object>> tuples(InDoubt listed) {
+    return listed.tuples().stream()
+        .map(it ->
+            object(
+                "id",
+                it.id(),
+                "partition",
+                it.partition(),
+                "type",
+                it.type(),
+                "tuple",
+                it.tuple(),
+                "age_ms",
+                it.ageMillis(),
+                "reached_nobody",
+                it.reachedNobody(),
+                "obstacle",
+                it.obstacle()))
+        .toList();
+  }
+
+  public static Map<String, Object> resolved(InDoubt.Resolved resolved, boolean discarded) {
+    return discarded
+        ? object("discarded", resolved.count())
+        : object("returned", resolved.count(), "left", resolved.left());
   }
 
   public static Map<String, Object> spec(SpaceInfo spec) {

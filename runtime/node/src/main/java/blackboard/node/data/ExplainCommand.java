@@ -88,5 +88,7 @@ public final class ExplainCommand extends SpaceCommand {
     space.spec().pausedRules().forEach(rule -> say("The rule '" + rule + "' is paused."));
     if (figures.parked() > 0)
       say("Failed tasks: " + figures.parked() + ", which 'blackboard parked' lists.");
+    if (figures.inDoubt() > 0)
+      say("Tuples in doubt: " + figures.inDoubt() + ", which 'blackboard in-doubt' lists.");
   }
 }

@@ -25,6 +25,7 @@ public record SpaceFigures(
     long backlog,
     long oldestWaitMs,
     long parked,
+    long inDoubt,
     Map<String, Long> tuples,
     List<RuleFigures> rules,
     List<HotKey> hotKeys,
@@ -160,6 +161,7 @@ public record SpaceFigures(
         answers.stream().mapToLong(Stats::backlog).sum(),
         answers.stream().mapToLong(Stats::oldestWaitMillis).max().orElse(0),
         answers.stream().mapToLong(Stats::parked).sum(),
+        answers.stream().mapToLong(Stats::inDoubt).sum(),
         tuples,
         List.copyOf(rules.values()),
         tasksByKey.entrySet().stream()

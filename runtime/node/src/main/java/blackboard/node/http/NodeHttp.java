@@ -195,6 +195,19 @@ public final class NodeHttp implements AutoCloseable {
             SPACE + "/parked/{task}/discard",
             Need.WRITE,
             makingRoom(to -> TupleVerbs.unpark(to, true)))
+        .get(
+            SPACE + "/in-doubt",
+            Need.READ,
+            RouteInput.parameters("max_tuples"),
+            inSpace(TupleVerbs::inDoubt))
+        .post(
+            SPACE + "/in-doubt/{tuple}/return",
+            Need.WRITE,
+            inSpace(to -> TupleVerbs.resolve(to, false)))
+        .post(
+            SPACE + "/in-doubt/{tuple}/discard",
+            Need.WRITE,
+            makingRoom(to -> TupleVerbs.resolve(to, true)))
         .get("/v1/spaces", Need.ANY_TOKEN, admin::list)
         .get(SPACE, Need.MONITOR, inSpace(to -> to.reply(Documents.program(to.space())).now()))
         .put(

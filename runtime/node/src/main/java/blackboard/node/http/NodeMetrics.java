@@ -183,6 +183,11 @@ final class NodeMetrics {
     gauge("space_bytes", "The size of the partitions led here.", space, figures.sizeBytes());
     gauge("failed_tasks", "Tasks that failed and wait for an operator.", space, figures.parked());
     gauge(
+        "tuples_in_doubt",
+        "Taken tuples whose delivery was not confirmed.",
+        space,
+        figures.inDoubt());
+    gauge(
         "oldest_wait_seconds",
         "How long the oldest enabled task has waited.",
         space,

@@ -232,6 +232,22 @@ final class TupleVerbs {
     return unparked.thenApply(count -> to.reply(object(discard ? "discarded" : "retried", count)));
   }
 
+  static CompletableFuture<Response> inDoubt(SpaceCall to) {
+    return to.space()
+        .inDoubt(to.count("max_tuples", DEFAULT_LISTING))
+        .thenApplyAsync(
+            all -> to.meteredReply(object("total", all.total(), "tuples", Documents.tuples(all))),
+            to.workers());
+  }
+
+  static CompletableFuture<Response> resolve(SpaceCall to, boolean discard) {
+    to.requireRightToConsume();
+    Optional<String> tuple = Optional.of(to.call().path("tuple")).filter(id -> !id.equals("all"));
+    return to.space()
+        .resolveInDoubt(tuple, discard)
+        .thenApply(it -> to.reply(Documents.resolved(it, discard)));
+  }
+
   private static CompletableFuture<Response> done(SpaceCall to, CompletableFuture<?> change) {
     return change.thenApply(_ -> to.reply(Map.of()));
   }

@@ -122,6 +122,9 @@ class AccessTest {
           read    | 200 | GET ~/parked
           write   | 400 | POST ~/parked/x/retry
           write   | 400 | POST ~/parked/x/discard
+          read    | 200 | GET ~/in-doubt
+          write   | 400 | POST ~/in-doubt/x/return
+          write   | 400 | POST ~/in-doubt/x/discard
           monitor | 200 | GET ~
           monitor | 200 | GET ~/stats
           admin   | 400 | PUT ~ nonsense

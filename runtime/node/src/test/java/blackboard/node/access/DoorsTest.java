@@ -192,6 +192,8 @@ class DoorsTest {
             "tuples/Rate/take",
             "tuples/Order/lease",
             "parked/all/discard",
+            "in-doubt/all/return",
+            "in-doubt/all/discard",
             "leases/complete {\"lease\":\"x\",\"outputs\":{\"Rate\":[{\"id\":2}]}}",
             "leases/x/complete {\"Rate\":[{\"id\":2}]}")) {
       assertThat(status("write", "POST", "limited/" + call)).as(call).isEqualTo(403);

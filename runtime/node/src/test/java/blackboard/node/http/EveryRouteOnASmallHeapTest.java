@@ -318,8 +318,11 @@ class EveryRouteOnASmallHeapTest {
         load("POST " + SPACE + "/queries/{query}", FEW, "CountSeats", "")
             .sending("{\"unused\":" + sets(20_000) + "}"),
         load("GET " + SPACE + "/parked", FEW, "", "?max_tasks=1000"),
+        load("GET " + SPACE + "/in-doubt", FEW, "", "?max_tuples=1000"),
         load("POST " + SPACE + "/parked/{task}/retry", 2, "all", ""),
+        load("POST " + SPACE + "/in-doubt/{tuple}/return", 2, "all", ""),
         load("POST " + SPACE + "/parked/{task}/discard", FEW, "all", ""),
+        load("POST " + SPACE + "/in-doubt/{tuple}/discard", FEW, "all", ""),
         load("POST " + SPACE + "/rules/{rule}/pause", 1, "fail", ""),
         load("POST " + SPACE + "/rules/{rule}/resume", 1, "fail", ""),
         ofOtherSpaces("PUT " + SPACE, 8, "?partitions=1&source=P.java", 0).sending(source),

@@ -91,6 +91,31 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(lateReturns()).isGreaterThan(before);
   }
 
+  @Test
+  void tuplesInDoubtAreListedReturnedAndDiscarded() throws Exception {
+    Space space = deploy(new Workshop());
+    var notes = Match.of(Workshop.Note.class);
+    space.write(notes(0, 3));
+    for (int left = 3; left > 0; ) {
+      var taken = space.async().takeFor(notes, left, Optional.empty(), LONG).join();
+      taken.leaveInDoubt();
+      left -= taken.tuples().size();
+    }
+    // A snapshot waits until the takes are final.
+    assertThat(space.readAll(notes)).isEmpty();
+    String list = url(2, space) + "/in-doubt";
+    assertThat(get(list).body())
+        .contains("\"total\":3", "\"type\":\"Note\"", "\"age_ms\":", "\"obstacle\":null");
+    assertThat(get(url(1, space) + "/stats").body()).contains("\"in_doubt\":3");
+
+    String first = space.inDoubt(1).tuples().getFirst().id();
+    assertThat(post(list + "/" + first + "/discard", "").body()).contains("\"discarded\":1");
+    assertThat(post(list + "/" + first + "/return", "").body()).contains("\"returned\":0");
+    assertThat(post(list + "/nonsense/return", "").status()).isEqualTo(400);
+    assertThat(post(list + "/all/return", "").body()).contains("\"returned\":2,\"left\":0");
+    assertThat(space.readAll(notes)).hasSize(2);
+  }
+
   private static double lateReturns() throws IOException {
     double sum = 0;
     for (int node = 1; node <= 3; node++) {

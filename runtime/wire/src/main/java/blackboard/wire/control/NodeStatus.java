@@ -99,6 +99,7 @@ public record NodeStatus(
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param ready whether its space's present program is loaded
    * @param parked from a leader: the tasks that have failed
+   * @param inDoubt from a leader: the taken tuples whose delivery was not confirmed
    */
   public record Replica(
       Group group,
@@ -114,5 +115,6 @@ public record NodeStatus(
       String reason,
       boolean ready,
       long sizeBytes,
-      long parked) {}
+      long parked,
+      @Since(7) long inDoubt) {}
 }

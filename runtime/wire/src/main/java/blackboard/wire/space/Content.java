@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import blackboard.wire.codec.Since;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -20,6 +21,9 @@ public sealed interface Content {
       case WaitingTuple _ -> new WaitingTuple(type(), position(), other);
       case WaitingReturn _ -> new WaitingReturn(type(), position(), other);
       case WaitingRemoval _ -> this;
+      case InDoubt it ->
+          new InDoubt(
+              type(), position(), other, it.take, it.ageMillis, it.reachedNobody, it.wasRemoved);
     };
   }
 
@@ -50,6 +54,23 @@ public sealed interface Content {
 
   /** A taken tuple that reached nobody. It waits for a run too, but replaces no row. */
   record WaitingReturn(int type, Position position, byte[] bytes) implements Content {}
+
+  /**
+   * A taken tuple whose delivery was not confirmed. Its position is where it lay, which may have
+   * been under another program.
+   *
+   * @param wasRemoved whether it is a table's row that has been removed since the take
+   */
+  @Since(7)
+  record InDoubt(
+      int type,
+      Position position,
+      byte[] bytes,
+      TakeId take,
+      long ageMillis,
+      boolean reachedNobody,
+      boolean wasRemoved)
+      implements Content {}
 
   enum Leasing {
     NONE,

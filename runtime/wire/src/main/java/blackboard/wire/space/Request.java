@@ -172,6 +172,37 @@ public sealed interface Request {
       boolean earmarks)
       implements Change {}
 
+  /** All that a take under an idempotency key got has arrived. Gets {@link Reply.Saved}. */
+  @Since(7)
+  record Confirm(RequestId id, TakeId take) implements Change {}
+
+  /**
+   * An operator's decision about the tuples in doubt between two ids, both included, or about the
+   * first page of them. Gets {@link Reply.Resolved}.
+   */
+  @Since(7)
+  record Resolve(RequestId id, DoubtId first, DoubtId last, Decision decision) implements Change {}
+
+  /** What becomes of a tuple in doubt. */
+  @Since(7)
+  enum Decision {
+    RETURN,
+    DISCARD,
+    /** It has been returned by a {@link Rehome}. */
+    REHOMED
+  }
+
+  /**
+   * Stores a tuple in doubt to which a deploy has given another key. Gets {@link Reply.Saved}, or
+   * is refused as a conflict if a table has a row there.
+   */
+  @Since(7)
+  record Rehome(RequestId id, Tuple tuple) implements Change {}
+
+  /** To the leader: the tuples in doubt from an id on. Gets {@link Reply.Doubts}. */
+  @Since(7)
+  record ListDoubts(DoubtId first, int most) implements Request {}
+
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
   record Complete(RequestId id, List<Completion> completions, int lastRevision) implements Change {
     public Complete(RequestId id, List<Completion> completions) {
@@ -412,6 +443,10 @@ public sealed interface Request {
   /** What is remembered of the calls that a version includes. Gets {@link Reply.Memos}. */
   @Since(6)
   record ExportMemos(long version, Optional<Content.Cursor> after) implements Read {}
+
+  /** The tuples that are in doubt in a version. Gets {@link Reply.Exported}. */
+  @Since(7)
+  record ExportDoubts(long version, Optional<Content.Cursor> after) implements Read {}
 
   /** The trace, if the space keeps one, from this time on. Gets {@link Reply.Traced}. */
   record ScanTrace(long version, long from) implements Read {}

@@ -9,6 +9,7 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.RequestId;
@@ -21,11 +22,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +46,22 @@ public final class Handovers {
   /**
    * A stored handover, with the version, type and id of its take and the keys that it holds.
    *
-   * @param rows where its tuples lay, if they are a table's
+   * @param rows where its tuples lay, if they are a table's and it keeps no doubts
+   * @param keepsDoubts whether its tuples are in doubt if it lapses
+   * @param returned if so, those that have gone back
    */
   public record Stored(
-      long version, int type, List<Spot> spots, List<Position> rows, Key session, long sequence) {}
+      long version,
+      int type,
+      List<Spot> spots,
+      List<Position> rows,
+      Key session,
+      long sequence,
+      @Since(7) boolean keepsDoubts,
+      @Since(7) List<Position> returned) {}
 
   private static final class Open {
-    final Stored stored;
+    Stored stored;
     final long kind;
     final Locks.@Nullable Claim claim;
 
@@ -175,14 +187,21 @@ public final class Handovers {
 
   /** Returns its number. The keys must be free, or held by the take itself. */
   public long begin(
-      long version, int type, Collection<Spot> spots, List<Position> rows, RequestId take) {
+      long version,
+      int type,
+      Collection<Spot> spots,
+      List<Position> rows,
+      RequestId take,
+      boolean keepsDoubts) {
     long number = context.newNumber();
     long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
     List<Spot> held = inRuns ? List.of() : List.copyOf(spots);
     if (inRuns) {
       heldBeforeRun.addAll(spots);
     }
-    var stored = new Stored(version, type, held, rows, take.session(), take.sequence());
+    var stored =
+        new Stored(
+            version, type, held, rows, take.session(), take.sequence(), keepsDoubts, List.of());
     context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
     index(number, kind, stored);
     return number;
@@ -209,6 +228,24 @@ public final class Handovers {
           Trees.RESERVATIONS, TAKERS, ~holder, context.newNumber(), PARCELS.encode(parcel));
     }
     return holder != null;
+  }
+
+  /** Notes that some tuples of an open one have gone back. */
+  public void returned(long handover, List<Position> more) {
+    Open it = Objects.requireNonNull(open.get(handover));
+    Stored was = it.stored;
+    List<Position> all = Stream.concat(was.returned.stream(), more.stream()).toList();
+    it.stored =
+        new Stored(
+            was.version,
+            was.type,
+            was.spots,
+            was.rows,
+            was.session,
+            was.sequence,
+            was.keepsDoubts,
+            all);
+    context.store.put(Trees.RESERVATIONS, TAKERS, it.kind, handover, STORED.encode(it.stored));
   }
 
   /** Gives one its full time again, if it is open. */

@@ -100,6 +100,15 @@ public final class Trees {
   /** Also in {@link #META}, from level 7 on, at (this, sender, number): announced outputs. */
   public static final long META_EXPECTED = 168;
 
+  /** Also in {@link #META}, from level 7 on, at (this, take, index): a tuple in doubt. */
+  public static final long META_DOUBTS = 176;
+
+  /** Also in {@link #META}, from level 7 on, at (this, 0, 0): how many those are, unless none. */
+  public static final long META_DOUBT_COUNT = 177;
+
+  /** Also in {@link #META}, from level 7 on, at (this, 0, take): a keyed take, until confirmed. */
+  public static final long META_UNCONFIRMED = 178;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 
@@ -111,6 +120,9 @@ public final class Trees {
 
   /** Also in {@link #LATE}, at (this, 0, number): tuples taken in that version that came back. */
   public static final long LATE_RETURNS = -1;
+
+  /** Also in {@link #LATE}, at (this, take, index): tuples taken in that version, now in doubt. */
+  public static final long LATE_DOUBTS = -2;
 
   /** (0, 0, number): writes that wait for a run. */
   public static final int INBOX = 4;

@@ -10,7 +10,7 @@ import blackboard.wire.space.Timings;
  * The rows of tables whose takers fell silent, and that nobody has removed since. Only these may
  * come back late. A write needs no note: its row stays, or goes by a removal.
  *
- * <p>Each is a row of {@link Trees#SESSIONS} with its handover's number, and is swept like a reply.
+ * <p>Each is a row of {@link Trees#SESSIONS} with its take's number.
  */
 public final class Vacancies {
   /** Keeps the keys of types apart, and from those of sessions. */
@@ -19,11 +19,26 @@ public final class Vacancies {
   private Vacancies() {}
 
   public static void note(Context context, int type, Position at, long handover) {
+    long endMillis = context.clockMillis + Timings.KEEP_LAPSED_TAKE_MILLIS;
+    note(context.store, type, at, handover, endMillis);
+  }
+
+  /** For a row in doubt. The note lasts until {@link #drop}, or a removal. */
+  public static void keep(Store store, int type, Position at, long take) {
+    note(store, type, at, take, Timings.KEEP_FOR_GOOD_MILLIS);
+  }
+
+  public static void drop(Store store, int type, Position at, long take) {
+    if (isLeftBy(store, type, at, take)) {
+      forget(store, type, at.key().high(), at.key().low(), at.row());
+    }
+  }
+
+  private static void note(Store store, int type, Position at, long handover, long endMillis) {
     var row = new Output();
-    row.varLong(context.clockMillis + Timings.KEEP_LAPSED_TAKE_MILLIS - Timings.KEEP_REPLY_MILLIS);
+    row.varLong(endMillis - Timings.KEEP_REPLY_MILLIS);
     row.varLong(handover);
-    context.store.put(
-        Trees.SESSIONS, high(type, at.key().high()), at.key().low(), at.row(), row.toArray());
+    store.put(Trees.SESSIONS, high(type, at.key().high()), at.key().low(), at.row(), row.toArray());
   }
 
   /** Whether the last thing that removed a row was this handover's take. */

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# Killing one node of three loses tuples that it was taking for live HTTP callers.
-# It can pass by chance.
-"""Workers take over HTTP, and stay alive. The node that they ask is killed. CONTROL=1 stops it with SIGTERM."""
+# Killing one node of three leaves in doubt the tuples that it was taking for live HTTP callers.
+# An operator returns those that nobody got.
+"""Workers take over HTTP, and stay alive. The node that they ask is killed. CONTROL=1 leaves the operator out."""
 
 import threading
 import time
@@ -52,12 +52,18 @@ def main():
         for it in workers:
             it.start()
         time.sleep(1)
-        nodes[3].stop() if CONTROL else nodes[3].kill()
+        nodes[3].kill()
         for it in workers:
             it.join()
         nodes[3] = Node("n3", 2, "--id", 3, *join(3))
         need(healthy(0, 3), "not healthy")
         time.sleep(4)
+        need(until(lambda: rows(0), 30), "no scan")
+        listed = call(0, "GET", "/v1/spaces/s/in-doubt")[1]["tuples"]
+        say("%d in doubt" % len(listed))
+        for it in [] if CONTROL else listed:
+            verb = "discard" if it["tuple"]["id"] in got else "return"
+            need(call(0, "POST", "/v1/spaces/s/in-doubt/%s/%s" % (it["id"], verb))[0] == 200, verb)
         lost = written - set(got) - set(need(until(lambda: rows(0), 30), "no scan"))
         say("%d written, %d received, %d lost" % (len(written), len(got), len(lost)))
         if lost:

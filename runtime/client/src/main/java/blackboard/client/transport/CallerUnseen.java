@@ -6,19 +6,19 @@ import java.util.function.BooleanSupplier;
  * Thrown in place of a change's next copy while a server cannot tell whether its own caller still
  * waits. The copy is asked for again soon.
  */
-public final class InDoubt extends RuntimeException {
+public final class CallerUnseen extends RuntimeException {
   static final String MESSAGE = "this server was too busy to see whether its caller still waited";
 
   private static final long serialVersionUID = 1;
 
-  private InDoubt() {
+  private CallerUnseen() {
     super(MESSAGE, null, false, false);
   }
 
   /** Tells whether a caller has given up, or else throws this. */
   public static BooleanSupplier or(BooleanSupplier isInDoubt, BooleanSupplier hasGivenUp) {
     return () -> {
-      if (isInDoubt.getAsBoolean()) throw new InDoubt();
+      if (isInDoubt.getAsBoolean()) throw new CallerUnseen();
       return hasGivenUp.getAsBoolean();
     };
   }

@@ -1,0 +1,140 @@
+package blackboard.core.verbs;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Vacancies;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
+import blackboard.wire.space.Away;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.TakeId;
+import blackboard.wire.space.Timings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The takes under idempotency keys whose takers have yet to confirm them. They hold nothing up.
+ * Most are confirmed at once, so their tuples stay in their replies, and are copied to the {@link
+ * DoubtList} only after a handover's time.
+ */
+final class UnconfirmedTakes {
+  /** Its tuples have no bytes, which are in a row of the {@link ReplyLog}. */
+  @Since(7)
+  record Stored(TakeId take, int type, List<Away> tuples, long takenMillis, long replyRow) {}
+
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+
+  private final Context context;
+  private final Store store;
+  private final Sessions sessions;
+
+  /** None falls into doubt before this. */
+  private long dueMillis;
+
+  UnconfirmedTakes(Context context, Sessions sessions) {
+    this.context = context;
+    this.store = context.store;
+    this.sessions = sessions;
+  }
+
+  /** Comes once the tuples are removed. The take's reply must be the next that is stored. */
+  TakeId begin(RequestId id, TupleType type, List<Away> tuples) {
+    var take = new TakeId(context.newNumber(), id.session(), id.sequence());
+    List<Away> bare = tuples.stream().map(it -> it.withBytes(new byte[0])).toList();
+    var stored = new Stored(take, type.id(), bare, context.clockMillis, sessions.nextSharedRow());
+    store.put(Trees.META, Trees.META_UNCONFIRMED, 0, take.number(), STORED.encode(stored));
+    if (!type.isBag()) {
+      tuples.forEach(it -> Vacancies.keep(store, type.id(), it.position(), take.number()));
+    }
+    dueMillis = Math.min(dueMillis, context.clockMillis + Timings.HANDOVER_MILLIS);
+    return take;
+  }
+
+  /** Returns whether anything was waiting for this. */
+  boolean confirm(TakeId take) {
+    Stored open = find(store, take.number());
+    if (open != null && open.take.equals(take)) {
+      store.remove(Trees.META, Trees.META_UNCONFIRMED, 0, take.number());
+      open.tuples.forEach(it -> Vacancies.drop(store, open.type, it.position(), take.number()));
+      return true;
+    }
+    var list = new DoubtList(store);
+    List<DoubtList.Entry> listed = list.of(take.number(), take.session());
+    listed.forEach(it -> list.remove(it, sessions));
+    return !listed.isEmpty();
+  }
+
+  long dueMillis() {
+    return dueMillis;
+  }
+
+  /** Must come before each sweep of the replies. */
+  void doubtOverdue() {
+    while (dueMillis <= context.clockMillis) {
+      Row first = store.firstAt(Trees.META, Trees.META_UNCONFIRMED, 0, 0);
+      if (first == null) {
+        dueMillis = Long.MAX_VALUE;
+        return;
+      }
+      dueMillis = STORED.decode(first.bytes()).takenMillis + Timings.HANDOVER_MILLIS;
+      if (dueMillis <= context.clockMillis) {
+        doubtsOf(store, first.row()).forEach(new DoubtList(store)::add);
+        store.remove(Trees.META, Trees.META_UNCONFIRMED, 0, first.row());
+      }
+    }
+  }
+
+  /** Keeps a repeat under a take's key from getting tuples that an operator has returned. */
+  void disown(TakeId take, List<Doubt> returned) {
+    sessions.amendShared(
+        take.session(),
+        take.sequence(),
+        reply -> {
+          if (!(reply instanceof Reply.Delivered it)
+              || !it.unconfirmed().equals(Optional.of(take))) {
+            return reply;
+          }
+          var left = new ArrayList<>(it.taken().tuples());
+          for (Doubt doubt : returned) {
+            IntStream.range(0, left.size())
+                .filter(i -> Arrays.equals(left.get(i), doubt.tuple().bytes()))
+                .findFirst()
+                .ifPresent(left::remove);
+          }
+          return new Reply.Delivered(
+              new Reply.Taken(left, List.of()), List.of(), List.of(), it.unconfirmed());
+        });
+  }
+
+  static Optional<Position> firstFrom(Store store, long take) {
+    return Optional.ofNullable(store.firstAt(Trees.META, Trees.META_UNCONFIRMED, 0, take))
+        .map(Search::position);
+  }
+
+  static List<Doubt> doubtsOf(Store store, long take) {
+    Stored it = find(store, take);
+    if (it == null) {
+      return List.of();
+    }
+    var reply = (Reply.Delivered) Outgoing.REPLIES.decode(ReplyLog.replyAt(store, it.replyRow));
+    return IntStream.range(0, it.tuples.size())
+        .mapToObj(i -> it.tuples.get(i).withBytes(reply.taken().tuples().get(i)))
+        .map(tuple -> new Doubt(it.take, it.type, tuple, it.takenMillis, false))
+        .toList();
+  }
+
+  private static @Nullable Stored find(Store store, long take) {
+    byte[] bytes = store.get(Trees.META, Trees.META_UNCONFIRMED, 0, take);
+    return bytes == null ? null : STORED.decode(bytes);
+  }
+}

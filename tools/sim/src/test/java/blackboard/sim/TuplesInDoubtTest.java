@@ -1,0 +1,259 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Backup;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.InDoubt;
+import blackboard.client.Match;
+import blackboard.client.Restore;
+import blackboard.client.Stats;
+import blackboard.client.takes.Handover;
+import blackboard.sim.HandoversTest.Count;
+import blackboard.sim.HandoversTest.Mail;
+import blackboard.sim.HandoversTest.Office;
+import blackboard.sim.HandoversTest.Sum;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A taken tuple is delivered, back in the space, or listed. */
+class TuplesInDoubtTest {
+  private static final List<Record> ONE_OF_EACH =
+      List.of(new Mail(1, 1), new Count(2, 100), new Sum(3, 100));
+
+  private Script script = new Script(3, 3, new Office(false));
+  private AsyncSpace taker = openTaker();
+  private boolean keyed;
+
+  /** Whether the space works in runs, and whether the takes have idempotency keys. */
+  static Stream<Arguments> kinds() {
+    return Stream.of(false, true)
+        .flatMap(inRuns -> Stream.of(Arguments.of(inRuns, false), Arguments.of(inRuns, true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aDeadTakersTuplesOutlastTimeAndLeadersAndGoBackOnce(boolean inRuns, boolean keyed) {
+    begin(inRuns, keyed);
+    holdAll(ONE_OF_EACH).forEach(Handover::leaveInDoubt);
+    script.leader(script.partition(0)).kill();
+    script.runFor(Duration.ofMinutes(keyed ? 20 : 70).toNanos());
+
+    assertThat(listed(script.space)).containsExactlyInAnyOrderElementsOf(ONE_OF_EACH);
+    assertThat(script.await(script.space.stats()).stream().mapToLong(Stats::inDoubt).sum())
+        .isEqualTo(3);
+    assertThat(stored(script.space)).isEmpty();
+    assertThat(returnAll(script.space)).isEqualTo(new InDoubt.Resolved(3, 0));
+    assertThat(returnAll(script.space)).isEqualTo(new InDoubt.Resolved(0, 0));
+    assertThat(stored(script.space)).containsExactlyElementsOf(ONE_OF_EACH);
+    assertThat(listed(script.space)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void whatIsConfirmedSoonOrLateIsNotListedOrBackedUp(boolean inRuns, boolean keyed) {
+    begin(inRuns, keyed);
+    List<Handover<?>> late = holdAll(ONE_OF_EACH);
+    holdAll(List.of(new Mail(7, 7))).getFirst().keep(1);
+    script.runFor(10 * SECONDS);
+    assertThat(listed(script.space)).hasSize(3);
+    late.forEach(it -> it.keep(1));
+    script.runFor(SECONDS);
+
+    assertThat(listed(script.space)).isEmpty();
+    assertThat(listed(copy(3))).isEmpty();
+    assertThat(stored(script.space)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aBackupHasThemEvenIfItBeginsDuringTheTake(boolean inRuns, boolean keyed) {
+    begin(inRuns, keyed);
+    holdAll(ONE_OF_EACH).forEach(Handover::leaveInDoubt);
+
+    for (int partitions : List.of(1, 3, 5)) {
+      AsyncSpace copy = copy(partitions);
+      assertThat(listed(copy)).containsExactlyInAnyOrderElementsOf(ONE_OF_EACH);
+      assertThat(returnAll(copy)).isEqualTo(new InDoubt.Resolved(3, 0));
+      assertThat(stored(copy)).containsExactlyElementsOf(ONE_OF_EACH);
+      script.runFor(5 * SECONDS);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aReturnUndoesNoWriteAndNoRemovalAndLeavesSuchRowsListed(boolean inRuns, boolean keyed) {
+    begin(inRuns, keyed);
+    holdAll(List.of(new Count(1, 100), new Count(2, 100))).forEach(Handover::leaveInDoubt);
+    script.await(script.space.write(new Count(1, 7)));
+    script.await(script.space.remove(Match.of(Count.class).at(2L), 0));
+    script.runFor(10 * SECONDS);
+
+    for (AsyncSpace space : List.of(copy(2), script.space)) {
+      assertThat(returnAll(space)).isEqualTo(new InDoubt.Resolved(0, 2));
+      InDoubt.Item first = script.await(space.inDoubt(1)).tuples().getFirst();
+      assertThat(first.obstacle()).isPresent();
+      assertThat(Depot.failureOf(script, space.resolveInDoubt(Optional.of(first.id()), false)))
+          .isInstanceOf(Refused.class);
+      assertThat(script.await(space.resolveInDoubt(Optional.of(first.id()), true)).count()).isOne();
+      assertThat(listed(space)).hasSize(1);
+      assertThat(stored(space)).containsExactly(new Count(1, 7));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakerThatGivesBackAfterTheOperatorDoublesNothing(boolean inRuns) {
+    begin(inRuns, false);
+    List<Handover<?>> held = holdAll(ONE_OF_EACH);
+    script.runFor(10 * SECONDS);
+    var _ = returnAll(script.space);
+    held.forEach(it -> it.keep(0));
+    script.runFor(SECONDS);
+
+    assertThat(stored(script.space)).containsExactlyElementsOf(ONE_OF_EACH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeThatAsksAgainDoesNotGetWhatTheOperatorHasReturned(boolean keyed) {
+    begin(false, keyed);
+    script.await(taker.write(new Mail(1, 1), new Mail(1, 2)));
+    Runnable mend = () -> {};
+    var take =
+        takerOf("job")
+            .within(Duration.ofMinutes(1))
+            .takeFor(Match.of(Mail.class).at(1L), 2, Optional.empty(), Duration.ZERO);
+    if (keyed) {
+      script.await(take).leaveInDoubt();
+    } else {
+      List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+      mend = script.world.network().cut(nodes, List.of("taker"));
+    }
+    script.runFor(10 * SECONDS);
+    String first = script.await(script.space.inDoubt(1)).tuples().getFirst().id();
+    script.await(script.space.resolveInDoubt(Optional.of(first), false));
+    mend.run();
+    Handover<Mail> got =
+        script.await(
+            keyed
+                ? takerOf("job")
+                    .takeFor(Match.of(Mail.class).at(1L), 2, Optional.empty(), Duration.ZERO)
+                : take);
+    got.keep(1);
+    script.runFor(SECONDS);
+
+    assertThat(got.tuples()).containsExactly(new Mail(1, 2));
+    assertThat(stored(script.space)).containsExactly(new Mail(1, 1));
+    assertThat(listed(script.space)).isEmpty();
+  }
+
+  @Test
+  void whatWentBackBeforeTheTakerDiedIsNotListedThoughItsClientWentOn() {
+    script.await(taker.write(new Mail(1, 1), new Mail(1, 2), new Mail(1, 3)));
+    var held =
+        script.await(
+            taker.takeFor(Match.of(Mail.class).at(1L), 3, Optional.empty(), Duration.ZERO));
+    held.offer(1);
+    script.runFor(2 * SECONDS);
+    held.leaveInDoubt();
+    script.runFor(10 * SECONDS);
+
+    assertThat(listed(script.space)).containsExactly(new Mail(1, 1));
+    assertThat(stored(script.space)).containsExactly(new Mail(1, 2), new Mail(1, 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void manyAreListedBackedUpAndReturnedInPages(boolean inRuns, boolean keyed) {
+    begin(inRuns, keyed);
+    List<Mail> all = LongStream.range(0, 2500).mapToObj(it -> new Mail(1, it)).toList();
+    script.await(taker.write(all));
+    script
+        .await(
+            takerOf("all")
+                .takeFor(Match.of(Mail.class).at(1L), 2500, Optional.empty(), Duration.ZERO))
+        .leaveInDoubt();
+    script.runFor(10 * SECONDS);
+
+    assertThat(listed(copy(2))).containsExactlyElementsOf(all);
+    assertThat(returnAll(script.space).count()).isEqualTo(2500);
+    assertThat(stored(script.space)).containsExactlyElementsOf(all);
+  }
+
+  private void begin(boolean inRuns, boolean keyed) {
+    this.keyed = keyed;
+    if (inRuns) {
+      script = new Script(3, 3, new Office(true));
+      taker = openTaker();
+    }
+  }
+
+  private AsyncSpace openTaker() {
+    return script.await(
+        new SimClients("taker", script.world, script.cluster).operator().space("test"));
+  }
+
+  private AsyncSpace takerOf(String key) {
+    return (keyed ? taker.once(key) : taker).within(Duration.ofMinutes(1));
+  }
+
+  /** Writes and takes each tuple, and says nothing more of it. */
+  private List<Handover<?>> holdAll(List<? extends Record> tuples) {
+    script.await(taker.write(tuples));
+    var takes =
+        tuples.stream()
+            .map(it ->
+                takerOf(it.toString())
+                    .takeFor(Match.of(it.getClass()), 1, Optional.empty(), Duration.ZERO)
+                    .<Handover<?>>thenApply(held -> {
+                      held.stopProlonging();
+                      return held;
+                    }))
+            .toList();
+    return takes.stream().map(script::await).toList();
+  }
+
+  private List<Record> listed(AsyncSpace space) {
+    return script.await(space.inDoubt(AsyncSpace.MAX_PAGE)).tuples().stream()
+        .map(InDoubt.Item::tuple)
+        .toList();
+  }
+
+  private List<Record> stored(AsyncSpace space) {
+    return Stream.of(Mail.class, Count.class, Sum.class)
+        .<Record>flatMap(type -> script.await(space.readAll(Match.of(type))).stream())
+        .toList();
+  }
+
+  private InDoubt.Resolved returnAll(AsyncSpace space) {
+    return script.await(space.resolveInDoubt(Optional.empty(), false));
+  }
+
+  private AsyncSpace copy(int partitions) {
+    var file = new ByteArrayOutputStream();
+    var client = script.clients.operator();
+    script.await(Backup.save(client, "test", file));
+    String name = "copy" + partitions;
+    script.await(
+        Restore.from(
+            client,
+            new ByteArrayInputStream(file.toByteArray()),
+            Optional.of(name),
+            OptionalInt.of(partitions)));
+    return script.await(client.space(name));
+  }
+}
