@@ -188,6 +188,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A release carries what was said](a-release-carries-what-was-said.md)
 - [One walk through the stops](one-walk-through-the-stops.md)
 - [Directions that a driver can follow](directions-that-can-be-followed.md)
+- [Turning round](turning-round.md)
 
 ## Meridian's speed
 

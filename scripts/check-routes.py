@@ -25,6 +25,7 @@ from collections.abc import Iterator
 MODES = ["motorcar", "motor_vehicle", "vehicle", "access"]
 FREE = {"yes", "permissive", "designated", "official", "public"}
 LOCAL = {"destination", "customers", "customer", "discouraged"}
+PRIVATE = {"private", "delivery", "permit", "residents"}
 ROADS = re.compile(
     "(motorway|trunk|primary|secondary|tertiary)(_link)?"
     "|unclassified|residential|living_street|service|road"
@@ -41,11 +42,12 @@ Place = int | list[float]
 
 
 def permission(tags: Tags, direction: str = "") -> str | None:
-    """free, local or none, or else None where no tag speaks of cars."""
+    """free, local, private or none, or else None where no tag speaks of cars."""
     for key in (key for mode in MODES for key in (f"{mode}:{direction}", mode)):
         if key in tags:
             values = {value.strip() for value in tags[key].split(";")}
-            return "free" if values & FREE else "local" if values & LOCAL else "none"
+            uses = {"free": FREE, "local": LOCAL, "private": PRIVATE}
+            return next((use for use, words in uses.items() if values & words), "none")
     return None
 
 
@@ -55,7 +57,7 @@ def too_small(tags: Tags) -> bool:
 
 
 def use_of(tags: Tags, direction: str) -> str:
-    """How a car may use a way in one direction: free, local or none."""
+    """How a car may use a way in one direction: free, local, private or none."""
     said = permission(tags, direction)
     one_way = tags.get("oneway")
     if one_way is None and (
@@ -74,6 +76,8 @@ def use_of(tags: Tags, direction: str) -> str:
     ):
         return "none"
     use = (said or "free") if is_road else said if said and invited else "none"
+    if use == "private" and not ROADS.fullmatch(tags.get("highway", "")):
+        return "none"
     in_car_park = tags.get("service") in ("parking_aisle", "drive-through")
     return "local" if use == "free" and in_car_park else use
 
@@ -93,6 +97,8 @@ class Map:
         self.at, self.blocked, self.buildings, self.rules = {}, set(), [], []
         self.ways = collections.defaultdict(set)  # The ways that a car may drive each segment by.
         self.free = set()
+        self.public = set()
+        self.private_gates, self.circles = set(), set()
         self.gates = set()  # The nodes that only local traffic may drive to.
         self.neighbours = collections.defaultdict(set)
         with subprocess.Popen(["osmium", "cat", file, "-f", "osm"], stdout=subprocess.PIPE) as cat:
@@ -110,6 +116,10 @@ class Map:
             self.blocked.add(node)
         if permission(tags) == "local":
             self.gates.add(node)
+        if tags.get("highway") in ("turning_circle", "turning_loop", "mini_roundabout"):
+            self.circles.add(node)
+        if permission(tags) == "private":
+            self.private_gates.add(node)
 
     def read_way(self, way: int, tags: Tags, element: ElementTree.Element) -> None:
         nodes = [int(nd.get("ref")) for nd in element.iter("nd")]
@@ -125,6 +135,8 @@ class Map:
                     self.ways[one, other].add(way)
                     self.neighbours[one].add(other)
                     self.neighbours[other].add(one)
+                    if use != "private":
+                        self.public.add((one, other))
                     if use == "free" and other not in self.gates:
                         self.free.add((one, other))
 
@@ -141,7 +153,7 @@ class Map:
         """The largest set of nodes that open roads join both ways, from a few tries."""
         onward, back = collections.defaultdict(list), collections.defaultdict(list)
         for one, other in self.free:
-            if one not in self.blocked and other not in self.blocked:
+            if not any(node in self.blocked or node in self.private_gates for node in (one, other)):
                 onward[one].append(other)
                 back[other].append(one)
         tries = random.Random(0).choices(sorted(onward), k=10)
@@ -164,6 +176,11 @@ class Map:
         ends = [tuple(path[:2]), tuple(path[-2:])]
         return all(step in self.free and set(step) <= self.network for step in ends)
 
+    def cuts_through_private(self, steps: Steps) -> bool:
+        """A trip may start on a private road, even at its junction with the network."""
+        later = itertools.dropwhile(lambda step: step not in self.public, steps)
+        return any(step not in self.public or step[0] in self.private_gates for step in later)
+
     def faults(self, reply: dict, partial: bool) -> Iterator[str]:
         """What a route breaks. With `partial`, its first and last nodes need not be reached."""
         path, said = reply["path"], reply.get("zone_crossings", 0)
@@ -177,11 +194,15 @@ class Map:
                 yield f"passes the barrier at {node}"
             goes_on = sum((node, other) in self.ways for other in self.neighbours[node]) == 2
             middle = len(self.neighbours[node]) == 2 and goes_on and node not in self.blocked
-            if before == after and middle:
+            if before == after and middle and node not in self.circles | self.private_gates:
                 yield f"turns round in the middle of a road, at {node}"
+        private = set(path) & self.private_gates or not set(steps) <= self.public
+        if self.joins_network_to_itself(path, partial) and self.cuts_through_private(steps):
+            yield "takes a private way between two places on the open network"
         # A position may have snapped to a node, which the reply does not tell.
-        if said not in (self.crossings(steps, not partial), self.crossings(steps, True)):
-            yield f"crosses {self.crossings(steps, not partial)} zones, and says {said}"
+        counts = self.crossings(steps, not partial), self.crossings(steps, True)
+        if not private and said not in counts:
+            yield f"crosses {counts[0]} zones, and says {said}"
         if said and self.joins_network_to_itself(path, partial):
             yield "crosses a zone between two places on the open network"
         for relation, kind, members in self.rules:

@@ -241,7 +241,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     return hasBody && GzipBody.isAnnouncedBy(head)
         ? new GzipBody(maxBodyBytes, room)
             .answer(whole, caller.thread(), plain -> routes.answer(head, plain, caller))
-            .exceptionally(thrown -> routes.failure(thrown, caller))
+            .exceptionally(thrown -> routes.failure(head, thrown, caller))
         : routes.answer(head, whole, caller);
   }
 
@@ -298,7 +298,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       ChannelHandlerContext context, HttpRequest head, HttpError error, boolean canSkipBody) {
     room.addAndGet(takeBody().length);
     boolean keepAlive = canSkipBody && HttpUtil.isKeepAlive(head);
-    Response reply = error.response(capacity);
+    Response reply = routes.amended(head, error).response(capacity);
     enqueue(context, new Exchange(head, 0, caller(context), keepAlive, reply::now));
   }
 

@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import io.netty.handler.codec.http.HttpMethod;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Need;
 import blackboard.wire.memory.Charge;
@@ -121,6 +122,10 @@ public final class HttpCall {
   /** The thread that serves this request's connection. */
   public Executor executor() {
     return caller.thread();
+  }
+
+  public boolean isPost() {
+    return request.method().equals(HttpMethod.POST);
   }
 
   /** The path as it was sent, without the query. */

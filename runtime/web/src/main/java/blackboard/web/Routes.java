@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import java.util.function.BiFunction;
 import blackboard.wire.access.Need;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -58,6 +59,7 @@ public final class Routes {
   private AllowedOrigins origins = AllowedOrigins.NONE;
   private String space = "all spaces";
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
+  private BiFunction<String, HttpError, HttpError> amendment = (_, error) -> error;
 
   public Routes get(String pattern, Need need, Handler handler) {
     return get(pattern, need, RouteInput.NOTHING, handler);
@@ -103,6 +105,16 @@ public final class Routes {
   public Routes translating(Function<Throwable, @Nullable HttpError> translation) {
     this.translation = translation;
     return this;
+  }
+
+  /** Adds to each error what the clients of its URL expect, given that URL's path and query. */
+  public Routes amending(BiFunction<String, HttpError, HttpError> amendment) {
+    this.amendment = amendment;
+    return this;
+  }
+
+  HttpError amended(HttpRequest request, HttpError error) {
+    return amendment.apply(request.uri(), error);
   }
 
   /** Names the space that routes concern, unless their paths have a {@code {space}}. */
@@ -163,9 +175,9 @@ public final class Routes {
 
   CompletableFuture<Response> answer(HttpRequest request, byte[] body, HttpCall.Caller caller) {
     try {
-      return dispatch(request, body, caller).exceptionally(e -> failure(e, caller));
+      return dispatch(request, body, caller).exceptionally(e -> failure(request, e, caller));
     } catch (RuntimeException e) {
-      return failure(e, caller).now();
+      return failure(request, e, caller).now();
     }
   }
 
@@ -191,7 +203,7 @@ public final class Routes {
     }
     if (allowed.isEmpty()) throw HttpError.notFound("nothing is served at " + path);
     String methods = String.join(", ", allowed);
-    return new HttpError(405, "wrong_method", path + " takes " + methods + ", not " + method)
+    return amended(request, new HttpError(405, "wrong_method", path + " takes " + methods + ", not " + method))
         .response()
         .with("allow", methods)
         .now();
@@ -245,13 +257,13 @@ public final class Routes {
     }
   }
 
-  Response failure(Throwable thrown, HttpCall.Caller caller) {
+  Response failure(HttpRequest request, Throwable thrown, HttpCall.Caller caller) {
     Throwable cause =
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
     HttpError error = cause instanceof HttpError known ? known : translation.apply(cause);
-    if (error != null) return error.response(caller.capacity());
+    if (error != null) return amended(request, error).response(caller.capacity());
     if (cause instanceof CancellationException) {
       return HttpError.unavailable("the client hung up").response();
     }

@@ -35,9 +35,16 @@ final class StreamedReply {
     this.whole = context.newPromise();
   }
 
-  /** HTTP/1.0 has no chunks, so there such a reply ends with its connection. */
   static boolean endsConnection(HttpRequest request, Response reply) {
-    return reply.rest() != null && request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    return reply.rest() != null && !wantsChunks(request);
+  }
+
+  /**
+   * HTTP/1.0 has none, and some clients that ask for the connection to be closed just read to its
+   * end. For both, the reply ends with its connection.
+   */
+  private static boolean wantsChunks(HttpRequest request) {
+    return !request.protocolVersion().equals(HttpVersion.HTTP_1_0) && HttpUtil.isKeepAlive(request);
   }
 
   /** Until the result is done, nothing else may be written. */
@@ -49,8 +56,7 @@ final class StreamedReply {
     start.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
     if (request.method().equals(HttpMethod.HEAD)) return context.write(start);
     var head = new DefaultHttpResponse(start.protocolVersion(), start.status(), start.headers());
-    HttpUtil.setTransferEncodingChunked(
-        head, !request.protocolVersion().equals(HttpVersion.HTTP_1_0));
+    HttpUtil.setTransferEncodingChunked(head, wantsChunks(request));
     var _ = context.write(head);
     var reply = new StreamedReply(context, rest);
     reply.send(start.content());

@@ -70,6 +70,13 @@ class StreamedReplyTest {
   }
 
   @Test
+  void forAClientThatAsksForCloseItEndsWithItsConnection() throws IOException {
+    assertThat(exchange(StreamedReplyTest::twoMore, "GET /long HTTP/1.1\r\nConnection: close"))
+        .doesNotContain("chunked")
+        .endsWith("\r\n\r\nfirstpiece0piece1");
+  }
+
+  @Test
   void aHeadAsksForNoPiece() throws IOException {
     assertThat(exchange(StreamedReplyTest::twoMore, "HEAD /long HTTP/1.1"))
         .doesNotContain("first")

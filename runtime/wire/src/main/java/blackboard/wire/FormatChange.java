@@ -34,6 +34,8 @@ public enum FormatChange {
   ADMITTED_FOLDER(7),
   /** A taken tuple is kept until its delivery is confirmed. */
   TUPLES_IN_DOUBT(7),
+  /** A Meridian map marks its turning circles, and charges for turning round on main roads. */
+  TURNING_PLACES(7),
   ;
 
   private final int level;

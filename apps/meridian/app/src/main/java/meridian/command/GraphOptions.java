@@ -1,5 +1,6 @@
 package meridian.command;
 
+import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -51,15 +52,15 @@ public final class GraphOptions {
   }
 
   /** The graph stays outside the heap. */
-  GraphParts parts(Path file, Columns columns, StepPrinter progress) {
-    return made(file).orElseGet(() -> stored(file, columns, progress));
+  GraphParts parts(Path file, FormatLevel level, Columns columns, StepPrinter progress) {
+    return made(file).orElseGet(() -> stored(file, level, columns, progress));
   }
 
-  private GraphParts stored(Path file, Columns columns, StepPrinter progress) {
+  private GraphParts stored(Path file, FormatLevel level, Columns columns, StepPrinter progress) {
     progress.accept("Reading " + file);
     if (isMap(file)) {
       StoredMap map =
-          OpenStreetMap.store(file, StoredParts.BLOCK_SIZE, columns, progress, progress);
+          OpenStreetMap.store(file, StoredParts.BLOCK_SIZE, level, columns, progress, progress);
       progress.accept(counts(map.nodes().vertexCount(), map.nodes().edgeCount()));
       return StoredParts.of(map);
     }

@@ -119,7 +119,7 @@ public final class Itinerary {
       Onward next = freestAt(stops, number, onward);
       List<Pose> arrivals =
           next == Onward.AFRESH ? List.of(Pose.at(stop)) : passages.arrivals(stop);
-      plans = extend(plans, leaving == Onward.STRAIGHT, arrivals);
+      plans = extend(plans, leaving, arrivals.stream().map(pose -> asFreeAs(next, pose)).toList());
       leaving = next;
       if (plans.stream().anyMatch(plan -> plan.segments > MOST_SEGMENTS)) {
         throw new TooLongException();
@@ -137,19 +137,24 @@ public final class Itinerary {
         .orElseThrow();
   }
 
+  /** A car that may turn round at its stop gains nothing by doing so nearby. */
+  private static Pose asFreeAs(Onward onward, Pose pose) {
+    return onward == Onward.EITHER_WAY && !pose.place().isDirected() ? pose.swingingRound() : pose;
+  }
+
   private Plan stay(Plan plan) {
     Pose here = plan.arrival;
     Snap point = here.place().isNode() ? here.place() : here.facing();
     return plan.then(Manner.WANTED, new Leg(index.route(point, point, true), here, false));
   }
 
-  private List<Plan> extend(List<Plan> plans, boolean straight, List<Pose> arrivals) {
+  private List<Plan> extend(List<Plan> plans, Onward leaving, List<Pose> arrivals) {
     known.clear();
     Map<Pose, Plan> best = new LinkedHashMap<>();
     for (Plan plan : plans) {
-      for (Departure departure : passages.departures(plan.arrival, straight)) {
+      for (Departure departure : passages.departures(plan.arrival, leaving == Onward.STRAIGHT)) {
         arrivals.stream()
-            .flatMap(arrival -> legs(departure.pose(), arrival).stream())
+            .flatMap(arrival -> legs(asFreeAs(leaving, departure.pose()), arrival).stream())
             .map(leg -> plan.then(departure.manner(), leg))
             .forEach(next -> best.merge(next.arrival, next, BinaryOperator.minBy(BEST_FIRST)));
       }

@@ -69,6 +69,11 @@ record Lookout(StreetView streets) {
     return roads;
   }
 
+  boolean isOneWay(Road road) {
+    Junction junction = streets.junction(road.near());
+    return (junction.armTo(road.far()) == Junction.NO_ARM) != (junction.armFrom(road.far()) == Junction.NO_ARM);
+  }
+
   /** The roads at the far end of one's first segment, but for the way back. */
   List<Road> beyond(Road road) {
     return roadsAt(Pose.ANY_COPY, road.near(), road.far(), true, new HashSet<>());

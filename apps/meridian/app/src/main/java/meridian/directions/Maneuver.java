@@ -49,6 +49,15 @@ public record Maneuver(Type type, Side side) {
       return angle < 0 ? SHARP_LEFT : SHARP_RIGHT;
     }
 
+    /** It is -1 for the left, 1 for the right, and otherwise 0. */
+    int hand() {
+      return this == UTURN ? 0 : Integer.signum(compareTo(STRAIGHT));
+    }
+
+    boolean isBeyondSlight() {
+      return compareTo(SLIGHT_LEFT) < 0 || compareTo(SLIGHT_RIGHT) > 0;
+    }
+
     static Side slightly(int angle) {
       return angle < 0 ? SLIGHT_LEFT : SLIGHT_RIGHT;
     }

@@ -1,5 +1,6 @@
 package meridian.directions;
 
+import java.util.OptionalInt;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -102,18 +103,28 @@ record Passages(Moves moves) {
     long behind = car.facing().behind();
     long ahead = car.facing().ahead();
     Pose there = Pose.driving(Snap.node(ahead), behind, ahead).withCopy(car.copy());
-    boolean mayTurnRound = moves.onward(behind, ahead).isEmpty();
-    return departures(there, !mayTurnRound).stream()
+    return departures(there, turningMillis(car).isEmpty()).stream()
         .filter(departure -> departure.manner == Manner.WANTED)
-        .map(Departure::pose);
+        .map(departure -> car.keepsOn() ? departure.pose : departure.pose.swingingRound());
+  }
+
+  /** What it takes to turn round at the node ahead, if the car may. */
+  private OptionalInt turningMillis(Pose car) {
+    long behind = car.facing().behind();
+    long ahead = car.facing().ahead();
+    if (moves.next(car.copy(), ahead, behind).isEmpty()) {
+      return OptionalInt.empty();
+    }
+    return car.keepsOn() ? moves.turningPlaces().millis(behind, ahead) : OptionalInt.of(0);
   }
 
   /** A car's route, given the one from the node ahead of it. */
   Route leadingTo(Pose car, Route rest) {
     long behind = car.facing().behind();
     int weight = moves.weight(behind, car.facing().ahead());
+    int turn = rest.path()[1] == behind ? turningMillis(car).orElseThrow() : 0;
     return new Route(
-        Piece.millis(weight, Piece.shareFrom(behind, car.facing()), 1) + rest.time(),
+        Piece.millis(weight, Piece.shareFrom(behind, car.facing()), 1) + turn + rest.time(),
         LongStream.concat(LongStream.of(behind), Arrays.stream(rest.path())).toArray(),
         LongStream.concat(LongStream.of(moves.vertex(behind)), Arrays.stream(rest.vertices()))
             .toArray());

@@ -1,5 +1,9 @@
 package meridian.directions;
 
+import java.util.stream.IntStream;
+import java.util.OptionalInt;
+import meridian.graph.SplitMap;
+import meridian.index.Route;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.graph.Street;
@@ -45,7 +49,35 @@ public record Piece(
       }
       from = to;
     }
-    return last == 0 ? List.of(new Piece(from, from, vertices[0], true, 0, false)) : pieces;
+    return last == 0
+        ? List.of(new Piece(from, from, vertices[0], true, 0, false))
+        : withTurningTime(index, drive.route(), pieces);
+  }
+
+  /** What a route takes beyond its roads' times, it spends in turning round. */
+  private static List<Piece> withTurningTime(RoadIndex index, Route route, List<Piece> pieces) {
+    long left = route.time() - pieces.stream().mapToLong(Piece::millis).sum();
+    if (left == 0) {
+      return pieces;
+    }
+    long[] ids = route.path();
+    // A first segment that is not driven at all has no piece.
+    int skipped = pieces.getFirst().from.id() == ids[0] ? 0 : 1;
+    int[] turns = IntStream.range(1, ids.length - 1).filter(i -> ids[i - 1] == ids[i + 1]).toArray();
+    for (int turn = 0; left > 0 && turn < turns.length; turn++) {
+      int at = turns[turn];
+      OptionalInt usual = index.moves().turningPlaces().millis(ids[at - 1], ids[at]);
+      long millis =
+          turn == turns.length - 1 ? left : Math.min(left, usual.orElse(SplitMap.GUARDED_TURN_MILLIS));
+      int before = Math.max(0, at - 1 - skipped);
+      pieces.set(before, pieces.get(before).plus(millis));
+      left -= millis;
+    }
+    return pieces;
+  }
+
+  private Piece plus(long more) {
+    return new Piece(from, to, vertex, atNode, millis + more, live);
   }
 
   /** The pieces of several drives in a row, as if the car had not stopped between them. */

@@ -1,5 +1,6 @@
 package meridian.directions;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,11 +12,12 @@ import meridian.index.street.StreetView;
  *
  * @param street the one that it leads onto; for a roundabout, that of the exit
  * @param exit which of a roundabout's exits is taken, from 1; otherwise 0
+ * @param bearing the direction in which the car comes out of the manoeuvre
  * @param pieces empty on a roundabout that the car enters and leaves at one node
  * @param turns that of the manoeuvre, and the one at the start of each later piece
  */
 public record Step(
-    Maneuver maneuver, Street street, int exit, List<Piece> pieces, List<Turn> turns) {
+    Maneuver maneuver, Street street, int exit, int bearing, List<Piece> pieces, List<Turn> turns) {
   /** The first is a departure. The arrival, which drives nothing, is left out. */
   public static List<Step> along(StreetView streets, List<Piece> pieces) {
     var lookout = new Lookout(streets);
@@ -33,7 +35,7 @@ public record Step(
         continue;
       }
       var step =
-          new Step(maneuver, street, exit, pieces.subList(first, end), turns.subList(first, end));
+          new Step(maneuver, street, exit, turns.get(first).out().bearing(), pieces.subList(first, end), turns.subList(first, end));
       steps.add(step);
       maneuver = next.orElse(maneuver);
       exit = 0;
@@ -44,19 +46,38 @@ public record Step(
         } else {
           exit = roundabouts.exit(last);
           var entry = new Maneuver(Maneuver.Type.ROUNDABOUT, maneuver.side());
-          steps.add(new Step(entry, street, 0, List.of(), List.of(last)));
+          steps.add(new Step(entry, street, 0, last.out().bearing(), List.of(), List.of(last)));
         }
         steps.add(steps.removeLast().leavingBy(exit, last.out().street()));
       }
       first = end;
     }
-    return steps;
+    return new CloseSteps(lookout).merged(steps);
+  }
+
+  double metres() {
+    return pieces.stream().mapToDouble(Piece::metres).sum();
+  }
+
+  /** The same manoeuvre, where that of the next step goes untold. */
+  Step followedBy(Step next) {
+    return new Step(
+        maneuver,
+        street,
+        exit,
+        bearing,
+        Stream.concat(pieces.stream(), next.pieces.stream()).toList(),
+        Stream.concat(turns.stream(), next.turns.stream()).toList());
+  }
+
+  Step facing(int degrees) {
+    return new Step(maneuver, street, exit, degrees, pieces, turns);
   }
 
   /** A driver is told of the exit on entering. */
   private Step leavingBy(int number, Street road) {
     return maneuver.type() == Maneuver.Type.ROUNDABOUT
-        ? new Step(maneuver, road, number, pieces, turns)
+        ? new Step(maneuver, road, number, bearing, pieces, turns)
         : this;
   }
 }

@@ -1,5 +1,7 @@
 package meridian.graph;
 
+import java.util.function.IntUnaryOperator;
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +58,11 @@ public final class HeapMaps {
     }
     int[] owners = byEdge(nodes, stored.owners()::intAt);
     Arrays.setAll(owners, edge -> owners[edge] >= 0 ? ranks[owners[edge]] : ~ranks[~owners[edge]]);
-    return new StreetMap(List.of(ways), owners);
+    return new StreetMap(List.of(ways), owners, renumbered(stored.turningCircles(), nodes.order()::rank));
+  }
+
+  private static BitSet renumbered(BitSet nodes, IntUnaryOperator numbers) {
+    return nodes.stream().map(numbers).collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Stores the rest of a map whose nodes and segments are stored already. */
@@ -75,7 +81,8 @@ public final class HeapMaps {
             new RecordList<>(Street.class, columns),
             columns.ints(nodes.edgeCount()),
             new RecordList<>(StoredStreets.Way.class, columns),
-            new ReversedLinks(nodes, columns));
+            new ReversedLinks(nodes, columns),
+ renumbered(streets.turningCircles(), nodes.order()::vertexAt));
     for (StreetMap.Way way : streets.ways()) {
       stored.streets().add(way.street());
       stored

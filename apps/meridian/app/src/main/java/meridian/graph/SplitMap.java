@@ -22,6 +22,12 @@ public record SplitMap(Graph graph, int[] firstVertex) {
   /** The weight of the edge between two copies that only {@link Turnarounds a closure} opens. */
   public static final int TURNAROUND = -1;
 
+  /**
+   * The weight of the edge between two copies by which a car that has met a ban turns round in a
+   * junction of a main road. Only a much longer detour is worse.
+   */
+  public static final int GUARDED_TURN_MILLIS = 300_000;
+
   /** Whether the map has destination-only roads. This reads every label. */
   public boolean hasZones() {
     return hasZones(graph.ids());

@@ -34,6 +34,9 @@ public record Street(
   public static final int TOLL = 1 << 9;
   public static final int KEEP_LEFT = 1 << 10;
 
+  /** Only a {@link meridian.rules.Streets} row has this, for the arms of a turning circle. */
+  public static final int AT_TURNING_CIRCLE = 1 << 11;
+
   private static final Kind[] KINDS = Kind.values();
 
   /** Stands for a segment that traffic has added, which belongs to no way. */
@@ -63,6 +66,11 @@ public record Street(
     return (name.isEmpty() || other.name.isEmpty())
         ? !ref.isEmpty() && ref.equals(other.ref)
         : name.equals(other.name);
+  }
+
+  /** Whether it is a secondary road or a greater one, or a slip road of one. */
+  public boolean isMain() {
+    return kind().compareTo(Kind.SECONDARY) <= 0;
   }
 
   public Kind kind() {

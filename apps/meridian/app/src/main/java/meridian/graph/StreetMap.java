@@ -1,5 +1,6 @@
 package meridian.graph;
 
+import java.util.BitSet;
 import java.util.List;
 import meridian.rules.WayPage;
 
@@ -9,8 +10,9 @@ import meridian.rules.WayPage;
  * @param ways in the order of their ids
  * @param owners for each edge of the map's {@link Graph}, the index of its way; if the edge runs
  *     against the way, the complement of that index
+ * @param turningCircles the nodes that are made for turning round
  */
-public record StreetMap(List<Way> ways, int[] owners) {
+public record StreetMap(List<Way> ways, int[] owners, BitSet turningCircles) {
   /** The owner of a segment that traffic had added to a map which has been read back. */
   public static final int NO_WAY = Integer.MIN_VALUE;
 

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.graph.Street;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -81,6 +82,12 @@ import org.jspecify.annotations.Nullable;
 public final class RoadIndex {
   /** A brief lookup searches singly for no more of a set's members than this. */
   private static final int FEW_MEMBERS = 8;
+
+  /** A position this near to a motorway may be that of a car on it. */
+  private static final double ON_MOTORWAY_METRES = 25;
+
+  /** Any other would rather snap to a road that is up to this far away. */
+  private static final double OFF_MOTORWAY_METRES = 1000;
 
   /** The tables that a mirror must follow. */
   public static final List<Class<? extends Record>> TABLES =
@@ -336,7 +343,7 @@ public final class RoadIndex {
 
   private Route best(Pose from, Pose to, Detail detail) {
     Route cheapest =
-        new Trips(tables, nodes).between(from, to, search(Times.NEVER, detail)::between);
+        new Trips(tables, nodes).between(from, to, bound -> search(bound, detail));
     return zones.answer(
         zones.leavingFreely(from, cheapest), () -> zones.networks(from.place()), to.place());
   }
@@ -625,7 +632,7 @@ public final class RoadIndex {
   public Optional<TripEnd> tripEnd(int longitude, int latitude, Snap.End end, double radius) {
     var query =
         SnapQuery.forTrips(longitude, latitude, end, Double.POSITIVE_INFINITY, aboveGround());
-    return first(query)
+    return stoppingPlace(query, radius)
         .or(() -> nearestVertex(longitude, latitude))
         .map(nearest -> tripEnd(nearest, query.onNetwork(radius)));
   }
@@ -634,11 +641,21 @@ public final class RoadIndex {
   public Optional<TripEnd> tripEnd(
       int longitude, int latitude, Snap.End end, double radius, RoadFilter filter) {
     var query = SnapQuery.forTrips(longitude, latitude, end, radius, filter);
-    return first(query).map(nearest -> tripEnd(nearest, query.onNetwork(radius)));
+    return stoppingPlace(query, radius).map(nearest -> tripEnd(nearest, query.onNetwork(radius)));
   }
 
   private TripEnd tripEnd(Snap nearest, SnapQuery onNetwork) {
-    return new TripEnd(new Trips(tables, nodes), nearest, onNetwork.end(), () -> first(onNetwork));
+    return new TripEnd(new Trips(tables, nodes), nearest, onNetwork.end(), () -> stoppingPlace(onNetwork, onNetwork.radius()));
+  }
+
+  /** No car stops on a motorway for a place beside it, if another road comes near. */
+  private Optional<Snap> stoppingPlace(SnapQuery query, double radius) {
+    Optional<Snap> nearest = first(query);
+    return nearest
+        .filter(snap -> snap.metres() > ON_MOTORWAY_METRES && !query.filter().isForMovingCar())
+        .filter(snap -> Nodes.hasStreets(catalog) && streets().at(snap).kind() == Street.Kind.MOTORWAY)
+        .flatMap(_ -> first(query.among(streets().offMotorways(), Math.min(radius, OFF_MOTORWAY_METRES))))
+        .or(() -> nearest);
   }
 
   private Optional<Snap> first(SnapQuery query) {

@@ -14,6 +14,9 @@ enum Access {
 
   /** Only on the way from a start, or to an end, that needs it. */
   LOCAL,
+
+  /** The same, and not even as a way to or from a road that is only local. */
+  PRIVATE,
   CLOSED;
 
   /** The keys that cover a car, from the most specific to the most general. */
@@ -23,14 +26,22 @@ enum Access {
       Set.of("yes", "permissive", "designated", "official", "public");
   private static final Set<String> LIMITING =
       Set.of("destination", "customers", "customer", "discouraged");
+  private static final Set<String> RESERVING = Set.of("private", "delivery", "permit", "residents");
 
   /** A list admits whoever one of its values admits. An unknown value admits nobody. */
   static Access of(String values) {
     return Arrays.stream(values.split("[;|]", -1))
         .map(String::strip)
-        .map(value -> OPENING.contains(value) ? OPEN : LIMITING.contains(value) ? LOCAL : CLOSED)
+        .map(Access::ofOne)
         .min(Comparator.naturalOrder())
         .orElse(CLOSED);
+  }
+
+  private static Access ofOne(String value) {
+    if (OPENING.contains(value)) {
+      return OPEN;
+    }
+    return LIMITING.contains(value) ? LOCAL : RESERVING.contains(value) ? PRIVATE : CLOSED;
   }
 
   /** The key that decides for a car going forward or backward, if the tags have any. */

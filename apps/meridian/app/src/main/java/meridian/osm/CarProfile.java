@@ -21,7 +21,14 @@ import java.util.stream.Stream;
  * @param crossingSeconds how long a ferry takes from end to end, or 0 to go by the speed
  */
 record CarProfile(Direction forward, Direction backward, boolean ferry, long crossingSeconds) {
-  record Direction(Verdict verdict, double kilometresPerHour) {}
+  record Direction(Verdict verdict, double kilometresPerHour) {
+    /** A street that is private in only one direction is a one-way street. */
+    Direction beside(Direction opposite) {
+      return opposite.verdict.isPublic()
+          ? new Direction(verdict.closedIfPrivate(), kilometresPerHour)
+          : this;
+    }
+  }
 
   private static final Map<String, Integer> USUAL_KMH =
       Map.ofEntries(
@@ -73,10 +80,12 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
       return Optional.empty();
     }
     boolean ferry = isFerry(tags);
+    Direction forward = direction(tags, ferry, "forward");
+    Direction backward = direction(tags, ferry, "backward");
     return Optional.of(
         new CarProfile(
-            direction(tags, ferry, "forward"),
-            direction(tags, ferry, "backward"),
+            forward.beside(backward),
+            backward.beside(forward),
             ferry,
             ferry ? seconds(tags.getOrDefault("duration", "")) : 0));
   }
@@ -131,6 +140,10 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
     boolean namesCars = key.startsWith("motor");
     boolean namesVehicles = namesCars || key.startsWith("vehicle");
     String highway = highway(tags);
+    boolean forEmergencies = "emergency_access".equals(tags.get("service"));
+    if (ferry || forEmergencies || !USUAL_KMH.containsKey(highway)) {
+      tagged = tagged.closedIfPrivate();
+    }
     if (ferry) {
       // One that lists its passengers, and no vehicles, takes none.
       String kind = tags.getOrDefault("ferry", "");
@@ -142,7 +155,7 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
           ? tagged
           : Verdict.closed("that are ferries for passengers", tags, "route");
     }
-    if (!namesVehicles && "emergency_access".equals(tags.get("service"))) {
+    if (!namesVehicles && forEmergencies) {
       return Verdict.closed("that are not meant for cars", tags, "service");
     }
     boolean forCars =

@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.OptionalDouble;
 import meridian.graph.Column;
@@ -20,6 +21,9 @@ import meridian.graph.StreetMap;
 final class Network {
   private static final int LOCAL = 1;
   private static final int FERRY = 2;
+  private static final int PRIVATE = 4;
+  private static final int MAIN = 8;
+  private static final int RING = 16;
 
   /** Is shown one direction of a segment. */
   private interface Steps {
@@ -65,7 +69,7 @@ final class Network {
     }
     first.setLong(count, kept);
     wayIds.discard();
-    streets = new StoredStreets(named, owners, numbered.ways, new ReversedLinks(graph, columns));
+    streets = new StoredStreets(named, owners, numbered.ways, new ReversedLinks(graph, columns), numbered.turningCircles);
   }
 
   /** Whether a segment is only for local traffic. */
@@ -73,13 +77,50 @@ final class Network {
     return (flags.byteAt(segment) & LOCAL) != 0;
   }
 
+  /** Such a segment is local too. */
+  boolean isPrivate(long segment) {
+    return (flags.byteAt(segment) & PRIVATE) != 0;
+  }
+
+  void makePrivate(long segment) {
+    flags.setByte(segment, flags.byteAt(segment) | LOCAL | PRIVATE);
+    hasZones = true;
+  }
+
+  boolean isRing(long segment) {
+    return (flags.byteAt(segment) & RING) != 0;
+  }
+
+  /** Whether a node is on a main road or a roundabout. */
+  boolean isBusy(int node) {
+    return LongStream.concat(LongStream.range(graph.first(node), graph.first(node + 1)), segmentsTo(node))
+        .anyMatch(segment -> (flags.byteAt(segment) & (MAIN | RING)) != 0);
+  }
+
+  /** The segments after one, but for the way back. */
+  LongStream waysOn(long arrival) {
+    int node = graph.head(arrival);
+    int previous = graph.tail(arrival);
+    return LongStream.range(graph.first(node), graph.first(node + 1))
+        .filter(next -> graph.head(next) != previous);
+  }
+
+  LongStream segmentsTo(int node) {
+    return streets.incoming().headsOf(node).mapToLong(tail -> graph.edge(tail, node));
+  }
+
+  boolean isTurningCircle(int node) {
+    return numbered.turningCircles.get(node);
+  }
+
   boolean isFerry(long segment) {
     return (flags.byteAt(segment) & FERRY) != 0;
   }
 
-  /** Anything but a node in the middle of a road that goes on. */
+  /** A turning circle, or anything but a node in the middle of a road that goes on. */
   boolean isTurningPlace(int node) {
     return graph.degree(node) != 2
+        || isTurningCircle(node)
         || streets.incoming().headsOf(node).anyMatch(tail -> graph.edge(node, tail) < 0);
   }
 
@@ -111,6 +152,10 @@ final class Network {
   /** Each node's steps are filled in from the last place to the first. */
   private void addSteps(Road road, int index) {
     OptionalDouble timed = crossingSpeed(road);
+    int traits =
+        (road.profile().ferry() ? FERRY : 0)
+            | (road.street().isMain() ? MAIN : 0)
+            | (road.street().is(Street.ROUNDABOUT) ? RING : 0);
     forEachStep(
         road,
         (from, to, forward) -> {
@@ -125,7 +170,7 @@ final class Network {
           long step = graph.firstArc().addToLong(from, -1);
           graph.arcs().setLong(step, StoredGraph.arc(to, Math.clamp(millis, 0, Integer.MAX_VALUE)));
           owners.setInt(step, StreetMap.owner(index, forward));
-          flags.setByte(step, (local ? LOCAL : 0) | (road.profile().ferry() ? FERRY : 0));
+          flags.setByte(step, traits | (local ? LOCAL : 0) | (direction.verdict().isPublic() ? 0 : PRIVATE));
         });
   }
 
@@ -144,7 +189,7 @@ final class Network {
 
   /**
    * Makes a node's steps into its segments, and returns where those end. Ways may share a segment.
-   * It belongs to the fastest open one, or else to the fastest, and of equals to the greatest id.
+   * It belongs to the fastest of the most open, and of equals to the greatest id.
    */
   private long keepBestSteps(int node, long start, Column wayIds) {
     long from = graph.first(node);
@@ -176,8 +221,10 @@ final class Network {
   }
 
   private boolean beats(int marks, int weight, int owner, long edge, Column wayIds) {
-    if (((marks & LOCAL) != 0) != isLocal(edge)) {
-      return isLocal(edge);
+    int limits = marks & (LOCAL | PRIVATE);
+    int rivalsLimits = flags.byteAt(edge) & (LOCAL | PRIVATE);
+    if (limits != rivalsLimits) {
+      return limits < rivalsLimits;
     }
     if (weight != graph.weight(edge)) {
       return weight < graph.weight(edge);

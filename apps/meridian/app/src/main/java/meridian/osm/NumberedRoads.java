@@ -38,6 +38,11 @@ final class NumberedRoads {
   /** The vertices that a car may reach but not pass. */
   final BitSet barriers = new BitSet();
 
+  /** Those of the barriers that some may pass. */
+  final BitSet privateGates = new BitSet();
+
+  final BitSet turningCircles = new BitSet();
+
   private final Report report;
   private final Column wayIds;
   private final RecordList<Line> lines;
@@ -128,6 +133,7 @@ final class NumberedRoads {
       vertices.setInt(place, vertex);
       if (vertex >= 0 && nodes.passageIndexes.intAt(place) != 0) {
         passageIndexes.setInt(vertex, nodes.passageIndexes.intAt(place));
+        turningCircles.set(vertex, passage(vertex).turningCircle());
         noteBarrier(vertex, nodes.nodeAt(place));
       }
     }
@@ -136,11 +142,23 @@ final class NumberedRoads {
 
   private void noteBarrier(int vertex, long node) {
     Verdict verdict = passage(vertex).verdict();
+    privateGates.set(vertex, verdict.access() == Access.PRIVATE);
+    barriers.set(vertex, verdict.isClosed() || privateGates.get(vertex));
     if (verdict.isClosed()) {
-      barriers.set(vertex);
-      report.leftOut(
-          "passages through nodes " + verdict.why(), "node %d (%s)".formatted(node, verdict.tag()));
+      reportBarrier(vertex, node);
     }
+  }
+
+  /** The other private gates stay barriers. */
+  void passGates(BitSet opened) {
+    barriers.andNot(opened);
+    privateGates.stream().filter(barriers::get).forEach(gate -> reportBarrier(gate, order.id(gate)));
+  }
+
+  private void reportBarrier(int vertex, long node) {
+    Verdict verdict = passage(vertex).verdict();
+    report.leftOut(
+        "passages through nodes " + verdict.why(), "node %d (%s)".formatted(node, verdict.tag()));
   }
 
   RoadNodes.Passage passage(int vertex) {

@@ -1,5 +1,8 @@
 package meridian.osm;
 
+import java.util.BitSet;
+import blackboard.wire.FormatChange;
+import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -36,18 +39,20 @@ public final class OpenStreetMap {
 
   /** Reads a map into the heap, and gives a line for each kind of thing that it left out. */
   public static Graph read(Path file, Consumer<String> notes) {
-    return HeapMaps.of(store(file, StoredParts.BLOCK_SIZE, Columns.TEMPORARY, notes, _ -> {}));
+    return HeapMaps.of(store(file, StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, notes, _ -> {}));
   }
 
   /**
    * Reads a map into columns, so that it may be larger than memory.
    *
+   * @param level that of the cluster which is to hold it
    * @param notes given a line for each kind of thing that is left out
    * @param progress told every few seconds what is being done
    */
   public static StoredMap store(
       Path file,
       int blockSize,
+      FormatLevel level,
       Columns columns,
       Consumer<String> notes,
       Consumer<String> progress) {
@@ -59,7 +64,12 @@ public final class OpenStreetMap {
     pace.mention("ordering the nodes by position");
     var roads = new NumberedRoads(extract, blockSize, columns, report);
     pace.mention("making the segments");
+    boolean knowsTurningPlaces = level.has(FormatChange.TURNING_PLACES);
+    if (!knowsTurningPlaces) {
+      roads.turningCircles.clear();
+    }
     var network = new Network(roads, columns);
+    roads.passGates(PrivateGates.open(network, roads.privateGates, columns));
     SpatialGraph graph = network.graph;
     pace.mention("working out turns");
     Runs bans =
@@ -68,6 +78,7 @@ public final class OpenStreetMap {
             network,
             columns,
             report);
+    RoundaboutLaps.ban(network, bans);
     roads.discard();
     report.lines().forEach(notes);
     if (graph.edgeCount() == 0) {
@@ -79,7 +90,8 @@ public final class OpenStreetMap {
     if (graph.order().idAt(graph.vertexCount() - 1) > RoadNodes.NEW_IDS) {
       notes.accept("Each node with a negative id -N is vertex %d + N".formatted(RoadNodes.NEW_IDS));
     }
-    StoredSplit split = Splitter.split(network, Turns.of(network, bans, columns), columns, pace);
+    BitSet guarded = knowsTurningPlaces ? GuardedJunctions.of(network, bans) : new BitSet();
+    StoredSplit split = Splitter.split(network, Turns.of(network, bans, guarded, columns), columns, pace);
     network.discard();
     return new StoredMap(graph, split, network.streets);
   }

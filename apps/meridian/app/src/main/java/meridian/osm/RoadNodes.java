@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,9 +22,12 @@ final class RoadNodes {
   static final long NEW_IDS = 1_000_000_000_000_000L;
 
   /** What a node's tags mean to a car. */
-  record Passage(Verdict verdict, Optional<TrafficLight> light) {
-    static final Passage FREE = new Passage(Verdict.OPEN, Optional.empty());
+  record Passage(Verdict verdict, Optional<TrafficLight> light, boolean turningCircle) {
+    static final Passage FREE = new Passage(Verdict.OPEN, Optional.empty(), false);
   }
+
+  private static final Set<String> TURNING_CIRCLES =
+      Set.of("turning_circle", "turning_loop", "mini_roundabout");
 
   final SortedIds ids;
   final Plane positions;
@@ -88,6 +92,7 @@ final class RoadNodes {
   boolean accept(int place, Elements.Head head, double longitude, double latitude) {
     Verdict verdict = Barriers.judge(head.tags());
     Optional<TrafficLight> light = TrafficLight.of(head.tags());
+    boolean circle = TURNING_CIRCLES.contains(head.tags().getOrDefault("highway", ""));
     if (seen.get(place) && head.version() == versions.intAt(place)) {
       if (positions.x().intAt(place) != millionths(longitude)
           || positions.y().intAt(place) != millionths(latitude)) {
@@ -97,12 +102,13 @@ final class RoadNodes {
       Passage known = passages.get(passageIndexes.intAt(place));
       verdict = verdict.and(known.verdict());
       light = light.or(known::light);
+      circle |= known.turningCircle();
     }
     seen.set(place);
     versions.setInt(place, head.version());
     place(place, head.deleted() ? Double.NaN : longitude, latitude);
-    boolean free = verdict.access() == Access.OPEN && light.isEmpty();
-    passageIndexes.setInt(place, free ? 0 : indexOf(new Passage(verdict, light)));
+    boolean free = verdict.access() == Access.OPEN && light.isEmpty() && !circle;
+    passageIndexes.setInt(place, free ? 0 : indexOf(new Passage(verdict, light, circle)));
     return true;
   }
 

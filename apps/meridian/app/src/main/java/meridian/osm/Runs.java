@@ -1,5 +1,7 @@
 package meridian.osm;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +44,22 @@ final class Runs {
 
   boolean isBanned(List<Long> segments) {
     return banned.get(find(segments));
+  }
+
+  /** Whether these segments, or some first ones of them, are banned. */
+  boolean beginsWithBan(List<Long> segments) {
+    int run = child(NONE, segments.getFirst());
+    for (int i = 1; i < segments.size() && run != NONE && !banned.get(run); i++) {
+      run = child(run, segments.get(i));
+    }
+    return banned.get(run);
+  }
+
+  /** Each run with which a longer one that is banned begins. */
+  Stream<List<Long>> beginnings() {
+    return IntStream.rangeClosed(1, count)
+        .filter(run -> get(run, FIRST_CHILD) != NONE)
+        .mapToObj(this::segments);
   }
 
   /** Whether a longer run that is banned begins with these. */

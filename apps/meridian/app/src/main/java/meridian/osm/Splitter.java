@@ -109,12 +109,17 @@ final class Splitter {
       split.setEdge(edge++, copy, node, copy(states.turnaround(state)), SplitMap.TURNAROUND);
     }
     for (long move = states.first(state); move < states.first(state + 1); move++) {
-      long segment = states.segment(move);
-      int weight = segment == States.CROSSING ? SplitMap.CROSSING : graph.weight(segment);
       int head = states.head(move);
-      split.setEdge(edge++, copy, states.node(head), copy(head), weight);
+      split.setEdge(edge++, copy, states.node(head), copy(head), weight(states.segment(move)));
     }
     return edge;
+  }
+
+  private int weight(long segment) {
+    if (segment < 0) {
+      return segment == States.CROSSING ? SplitMap.CROSSING : SplitMap.GUARDED_TURN_MILLIS;
+    }
+    return graph.weight(segment);
   }
 
   /** Zones cut no trip off, so these flags do not depend on them. */
@@ -138,7 +143,7 @@ final class Splitter {
               | (wayIn.get(state) ? 0 : Copy.NO_WAY_IN));
     }
     for (long move = 0, end = states.first(states.vertexCount()); move < end; move++) {
-      if (network.isFerry(states.segment(move))) {
+      if (states.segment(move) >= 0 && network.isFerry(states.segment(move))) {
         states.mark(states.head(move), Copy.BY_FERRY);
       }
     }

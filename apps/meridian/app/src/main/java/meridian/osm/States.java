@@ -19,6 +19,9 @@ final class States implements Links {
   /** In place of a segment: the move, within one node, by which a car has crossed a zone. */
   static final long CROSSING = -1;
 
+  /** The same for the move by which it turns round at one of the {@link GuardedJunctions}. */
+  static final long GUARDED_TURN = -2;
+
   /** The states in which a trip may not end. */
   final BitSet unfinished = new BitSet();
 

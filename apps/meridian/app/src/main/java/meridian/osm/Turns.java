@@ -1,5 +1,7 @@
 package meridian.osm;
 
+import java.util.stream.Stream;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,34 +15,36 @@ import meridian.graph.SpatialGraph;
  *
  * <p>A car that forgot at once could pass a banned turn, swing round at the next node and take it
  * from the other side. So it remembers its last segment up to the next junction or dead end, and
- * turns round only there, or at a closure.
+ * turns round only there, or at a closure. It goes on remembering past the {@link GuardedJunctions}.
  */
 final class Turns {
   private final Network network;
   private final SpatialGraph graph;
   private final Runs runs;
+  private final BitSet guarded;
   private final States states;
 
-  /** For each state but the starts, the run that it remembers. */
+  /** For each state but the starts, the run that it remembers; negative once it has turned round. */
   private final Column memories;
 
-  private Turns(Network network, Runs runs, Columns columns) {
+  private Turns(Network network, Runs runs, BitSet guarded, Columns columns) {
     this.network = network;
     this.graph = network.graph;
     this.runs = runs;
+    this.guarded = guarded;
     states = new States(graph, columns);
     memories = columns.empty();
   }
 
   /** Uses up the runs. */
-  static States of(Network network, Runs runs, Columns columns) {
-    var turns = new Turns(network, runs, columns);
+  static States of(Network network, Runs runs, BitSet guarded, Columns columns) {
+    var turns = new Turns(network, runs, guarded, columns);
     long nodeCount = network.graph.vertexCount();
     for (int state = 0; state < turns.states.vertexCount(); state++) {
       if (state < nodeCount) {
         turns.addFirstMoves(state);
       } else {
-        turns.addMoves(state, runs.segments(turns.memories.intAt(state - nodeCount)));
+        turns.addMoves(state, turns.memories.intAt(state - nodeCount));
       }
       turns.states.finishState();
     }
@@ -63,7 +67,9 @@ final class Turns {
     }
   }
 
-  private void addMoves(int state, List<Long> memory) {
+  private void addMoves(int state, int run) {
+    List<Long> memory = runs.segments(Math.abs(run));
+    boolean hasTurned = run < 0;
     int node = states.node(state);
     int previous = graph.tail(memory.getLast());
     for (long edge = graph.first(node); edge < graph.first(node + 1); edge++) {
@@ -71,10 +77,12 @@ final class Turns {
       driven.add(edge);
       boolean back = graph.head(edge) == previous;
       boolean possible = network.isBarrier(node) ? back : !back || network.isTurningPlace(node);
-      if (endings(driven).stream().anyMatch(runs::isBanned)) {
+      if (isBanned(driven) || (hasTurned && !back)) {
         continue;
       }
-      if (possible) {
+      if (back && !hasTurned && guarded.get(node) && hasOpenWayOn(memory)) {
+        states.move(States.GUARDED_TURN, add(node, -run));
+      } else if (possible) {
         states.move(edge, after(node, driven));
       } else if (back
           && !network.isFerry(edge)
@@ -82,6 +90,17 @@ final class Turns {
         states.setTurnaround(state, node);
       }
     }
+  }
+
+  private boolean isBanned(List<Long> driven) {
+    return endings(driven).stream().anyMatch(runs::isBanned);
+  }
+
+  private boolean hasOpenWayOn(List<Long> memory) {
+    return network
+        .waysOn(memory.getLast())
+        .filter(next -> !network.isLocal(next))
+        .anyMatch(next -> !isBanned(Stream.concat(memory.stream(), Stream.of(next)).toList()));
   }
 
   private int after(int node, List<Long> driven) {
@@ -93,7 +112,7 @@ final class Turns {
     long edge = driven.getLast();
     int head = graph.head(edge);
     boolean couldSwingRound =
-        graph.edge(head, node) >= 0 && !network.isTurningPlace(head) && !network.isBarrier(node);
+        graph.edge(head, node) >= 0 && (!network.isTurningPlace(head) || guarded.get(head)) && !network.isBarrier(node);
     return isMemorable(edge) || couldSwingRound ? state(List.of(edge)) : head;
   }
 
@@ -107,10 +126,14 @@ final class Turns {
   private int state(List<Long> memory) {
     int run = runs.number(memory);
     if (runs.state(run) == 0) {
-      int state = states.add(graph.head(memory.getLast()));
-      memories.putInt((long) state - graph.vertexCount(), run);
-      runs.setState(run, state);
+      runs.setState(run, add(graph.head(memory.getLast()), run));
     }
     return runs.state(run);
+  }
+
+  private int add(int node, int memory) {
+    int state = states.add(node);
+    memories.putInt((long) state - graph.vertexCount(), memory);
+    return state;
   }
 }

@@ -6,7 +6,7 @@ import meridian.graph.Numbers;
 /**
  * What some tags allow a car.
  *
- * @param why the kind of cause, worded for the {@link Report}, if it is closed
+ * @param why the kind of cause, worded for the {@link Report}, if it is closed or private
  * @param tag the tag that closes it
  */
 record Verdict(Access access, String why, String tag) {
@@ -19,9 +19,26 @@ record Verdict(Access access, String why, String tag) {
   /** By the value of an access key. */
   static Verdict by(Map<String, String> tags, String key) {
     Access access = Access.of(tags.getOrDefault(key, ""));
-    return access == Access.CLOSED
-        ? closed("whose access tags do not admit a car", tags, key)
-        : new Verdict(access, "", "");
+    return isPublic(access)
+        ? new Verdict(access, "", "")
+        : closed("whose access tags do not admit a car", tags, key).as(access);
+  }
+
+  private static boolean isPublic(Access access) {
+    return access.compareTo(Access.LOCAL) <= 0;
+  }
+
+  boolean isPublic() {
+    return isPublic(access);
+  }
+
+  /** For a way that is no road to a house. */
+  Verdict closedIfPrivate() {
+    return access == Access.PRIVATE ? as(Access.CLOSED) : this;
+  }
+
+  private Verdict as(Access other) {
+    return new Verdict(other, why, tag);
   }
 
   boolean isClosed() {

@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.function.LongPredicate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -15,6 +16,8 @@ import meridian.graph.SpatialGraph;
  * with open road before and after it. A car that has driven from an open road into a zone can leave
  * it only by a {@link States#CROSSING}, which costs more than any time. That cost adds up along a
  * route, so it stays exact whatever traffic closes or adds (journal/fewest-zones.md).
+ *
+ * <p>Private roads are zones within that: a car that has come onto one from any other road has crossed it once it takes another again.
  */
 final class ZoneStates {
   /** A network with fewer states may be a driveway or a car park, which a zone's road passes. */
@@ -24,10 +27,16 @@ final class ZoneStates {
     /** The car started in a zone, and has not come to its end yet. */
     LEAVING,
 
+    /** It has driven only private roads, too. */
+    LEAVING_PRIVATE,
+
     OPEN,
 
     /** The car has come from an open road into a zone. */
-    INSIDE
+    INSIDE,
+
+    /** It has come onto a private road from one that is not. */
+    INSIDE_PRIVATE
   }
 
   private static final List<Phase> PHASES = List.of(Phase.values());
@@ -38,6 +47,9 @@ final class ZoneStates {
 
   /** The nodes that an open road leads to. A trip that ends at one by a zone has crossed it. */
   private final BitSet openNodes = new BitSet();
+
+  /** The same for a trip by a private road, and any road that is not. */
+  private final BitSet publicNodes = new BitSet();
 
   /** For each state of {@link Turns}, the network within which open roads lead there and back. */
   private final StrongParts parts;
@@ -61,6 +73,9 @@ final class ZoneStates {
     LongStream.range(0, graph.edgeCount())
         .filter(segment -> !network.isLocal(segment))
         .forEach(segment -> openNodes.set(graph.head(segment)));
+    LongStream.range(0, graph.edgeCount())
+        .filter(segment -> !network.isPrivate(segment))
+        .forEach(segment -> publicNodes.set(graph.head(segment)));
     Links open = turns.keeping(move -> !isLocal(move));
     var reversed = new ReversedLinks(open, columns);
     parts = new StrongParts(open, reversed, columns);
@@ -83,10 +98,10 @@ final class ZoneStates {
 
   private States build() {
     for (int node = 0; node < nodeCount; node++) {
-      Phase phase = leavingPhase(node);
+      Phase phase = leavingPhase(node, Phase.LEAVING_PRIVATE);
       numbers.setInt(slot(phase, node), node + 1);
       // An added segment is an open road, and may bring a car to a node where no loaded one does.
-      if (phase == Phase.LEAVING && !network.isBarrier(node)) {
+      if (phase != Phase.OPEN && !network.isBarrier(node)) {
         states.mark(state(Phase.OPEN, node), Copy.ENTRY);
       }
     }
@@ -106,16 +121,20 @@ final class ZoneStates {
   }
 
   private void addMoves(int state, Phase phase, int origin) {
-    boolean staysInside = !borders.get(turns.node(origin));
+    int node = turns.node(origin);
+    boolean inside = phase == Phase.INSIDE || phase == Phase.INSIDE_PRIVATE;
     for (long move = turns.first(origin); move < turns.first(origin + 1); move++) {
-      if (phase != Phase.INSIDE || (isLocal(move) && staysInside)) {
+      if (turns.segment(move) == States.GUARDED_TURN) {
+        states.move(States.GUARDED_TURN, state(phase, turns.head(move)));
+      } else if (!inside
+          || (!borders.get(node) && (phase == Phase.INSIDE ? isLocal(move) : isPrivate(move)))) {
         states.move(turns.segment(move), state(phaseAfter(phase, move), turns.head(move)));
       }
     }
-    if (phase == Phase.INSIDE) {
+    if (inside) {
       states.mark(state, Copy.FROM_ZONE);
       states.move(States.CROSSING, state(Phase.OPEN, origin));
-      states.unfinished.set(state, openNodes.get(states.node(state)));
+      states.unfinished.set(state, (phase == Phase.INSIDE ? openNodes : publicNodes).get(node));
     }
   }
 
@@ -123,21 +142,29 @@ final class ZoneStates {
     if (!isLocal(move)) {
       return Phase.OPEN;
     }
-    if (phase != Phase.LEAVING) {
-      return Phase.INSIDE;
+    Phase leaving = isPrivate(move) ? Phase.LEAVING_PRIVATE : Phase.LEAVING;
+    if (phase != leaving && phase != Phase.LEAVING_PRIVATE) {
+      return isPrivate(move) ? Phase.INSIDE_PRIVATE : Phase.INSIDE;
     }
     int head = turns.head(move);
-    return borders.get(turns.node(head)) ? Phase.OPEN : leavingPhase(head);
+    return borders.get(turns.node(head)) ? Phase.OPEN : leavingPhase(head, leaving);
   }
 
-  /** A car that can go on only by open roads needs no state of its own for leaving. */
-  private Phase leavingPhase(int origin) {
+  /** A car needs a state of its own for leaving a kind of road only where it can go on by one. */
+  private Phase leavingPhase(int origin, Phase leaving) {
+    if (leaving == Phase.LEAVING_PRIVATE && hasMove(origin, this::isPrivate)) {
+      return leaving;
+    }
+    return hasMove(origin, this::isLocal) ? Phase.LEAVING : Phase.OPEN;
+  }
+
+  private boolean hasMove(int origin, LongPredicate wanted) {
     for (long move = turns.first(origin); move < turns.first(origin + 1); move++) {
-      if (isLocal(move)) {
-        return Phase.LEAVING;
+      if (turns.segment(move) < 0 ? hasMove(turns.head(move), wanted) : wanted.test(move)) {
+        return true;
       }
     }
-    return turns.turnaround(origin) < 0 ? Phase.OPEN : leavingPhase(turns.turnaround(origin));
+    return turns.turnaround(origin) >= 0 && hasMove(turns.turnaround(origin), wanted);
   }
 
   private int networkOf(int origin) {
@@ -148,7 +175,11 @@ final class ZoneStates {
   }
 
   private boolean isLocal(long move) {
-    return network.isLocal(turns.segment(move));
+    return turns.segment(move) >= 0 && network.isLocal(turns.segment(move));
+  }
+
+  private boolean isPrivate(long move) {
+    return network.isPrivate(turns.segment(move));
   }
 
   private int state(Phase phase, int origin) {

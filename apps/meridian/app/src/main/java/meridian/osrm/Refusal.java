@@ -7,6 +7,7 @@ public enum Refusal {
   INVALID_URL("InvalidUrl"),
   INVALID_SERVICE("InvalidService"),
   INVALID_VERSION("InvalidVersion"),
+  INVALID_METHOD("InvalidMethod"),
 
   /** Something cannot be parsed. */
   INVALID_QUERY("InvalidQuery"),
@@ -20,7 +21,7 @@ public enum Refusal {
   NOT_IMPLEMENTED("NotImplemented"),
   DISABLED_DATASET("DisabledDataset");
 
-  private final String code;
+  final String code;
 
   Refusal(String code) {
     this.code = code;
@@ -36,6 +37,9 @@ public enum Refusal {
         "code",
         switch (error.code()) {
           case "bad_request" -> INVALID_QUERY.code;
+          case "not_found" -> INVALID_URL.code;
+          case "wrong_method" -> INVALID_METHOD.code;
+          case "unauthorized", "forbidden" -> "NotAllowed";
           case "too_large" -> TOO_BIG.code;
           case "busy" -> "TooManyRequests";
           default -> "ServiceUnavailable";

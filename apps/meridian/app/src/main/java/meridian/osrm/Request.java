@@ -45,6 +45,11 @@ public final class Request {
 
   private static final Pattern POLYLINE = Pattern.compile("polyline(6?)\\((.*)\\)");
 
+  /** That of a URL, which holds in a body too. */
+  private static final int LONGEST_POLYLINE = 128 << 10;
+
+  private record Text(String coordinates, String query) {}
+
   final Options options;
   final List<Stop> stops;
   final boolean withWaypoints;
@@ -55,11 +60,10 @@ public final class Request {
    * @param offEarth how the service refuses a coordinate that is out of range
    */
   Request(HttpCall sent, List<String> ownOptions, Refusal offEarth) {
-    String path = pathOf(sent);
-    String rest = sent.rawTarget().substring(path.length());
-    options = new Options(withoutRepeats(sent.withQuery(rest.isEmpty() ? "" : rest.substring(1))));
+    Text text = sent.isPost() ? ofBody(sent) : ofUrl(sent);
+    options = new Options(withoutRepeats(sent.withQuery(text.query)));
     refuseWhatIsNotServed(ownOptions);
-    stops = stops(coordinates(path.substring(path.lastIndexOf('/') + 1)), offEarth);
+    stops = stops(coordinates(text.coordinates), offEarth);
     withWaypoints = !options.flag("skip_waypoints", false);
     withHints = options.flag("generate_hints", true);
   }
@@ -89,6 +93,39 @@ public final class Request {
     } catch (BadInputException e) {
       throw Refusal.DISABLED_DATASET.because(String.valueOf(e.getMessage()));
     }
+  }
+
+  static void requireJson(String format) {
+    if (Options.oneOf(format, "format", List.of("json", "flatbuffers")).equals("flatbuffers")) {
+      throw Refusal.NOT_IMPLEMENTED.because("the only format is json");
+    }
+  }
+
+  /** The URL may have options too, such as {@code stale}. */
+  private static Text ofBody(HttpCall call) {
+    JsonBody body = JsonBody.read(call.body());
+    return new Text(body.coordinates(), queryAfter(call.rawPath(), call) + "&" + body.query());
+  }
+
+  private static Text ofUrl(HttpCall call) {
+    String path = pathOf(call);
+    String text;
+    try {
+      text = URLDecoder.decode(path.substring(path.lastIndexOf('/') + 1).replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException _) {
+      throw Refusal.INVALID_URL.because("the coordinates have a malformed escape");
+    }
+    if (text.endsWith(".json") || text.endsWith(".flatbuffers")) {
+      int dot = text.lastIndexOf('.');
+      requireJson(text.substring(dot + 1));
+      text = text.substring(0, dot);
+    }
+    return new Text(text, queryAfter(path, call));
+  }
+
+  private static String queryAfter(String path, HttpCall call) {
+    String target = call.rawTarget();
+    return target.substring(Math.min(path.length() + 1, target.length()));
   }
 
   /** A polyline may have question marks, which some clients do not escape. */
@@ -136,22 +173,15 @@ public final class Request {
   }
 
   /** Gives each longitude and latitude, in degrees. */
-  private static List<double[]> coordinates(String escaped) {
-    String text;
-    try {
-      text = URLDecoder.decode(escaped.replace("+", "%2B"), UTF_8);
-    } catch (IllegalArgumentException _) {
-      throw Refusal.INVALID_URL.because("the coordinates have a malformed escape");
-    }
-    if (text.endsWith(".flatbuffers")) {
-      throw Refusal.NOT_IMPLEMENTED.because("the only format is json");
-    }
-    text = text.endsWith(".json") ? text.substring(0, text.lastIndexOf('.')) : text;
+  private static List<double[]> coordinates(String text) {
     Matcher polyline = POLYLINE.matcher(text);
     if (!polyline.matches()) {
       return Options.elements(text).stream()
           .map(pair -> Options.pair(pair, "a coordinate"))
           .toList();
+    }
+    if (text.length() > LONGEST_POLYLINE) {
+      throw Refusal.TOO_BIG.because("a polyline has at most %d characters".formatted(LONGEST_POLYLINE));
     }
     int unit = polyline.group(1).isEmpty() ? Polyline.FIVE_PLACES : Polyline.SIX_PLACES;
     long[] values = Polyline.decode(polyline.group(2), unit);

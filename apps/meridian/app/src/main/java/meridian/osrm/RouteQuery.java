@@ -56,7 +56,7 @@ public final class RouteQuery implements Query {
             options
                 .choice("geometries", "polyline", "polyline6", "geojson")
                 .toUpperCase(Locale.ROOT));
-    overview = options.choice("overview", "simplified", "full", "false");
+    overview = options.choice("overview", "simplified", "full", "false", "by_legs");
     annotations = Annotation.parse(options.text("annotations").orElse("false"));
     onward =
         options.choice("continue_straight", "default", "true", "false").equals("false")
@@ -222,7 +222,7 @@ public final class RouteQuery implements Query {
     List<Piece> all = legs.stream().flatMap(leg -> leg.pieces.stream()).toList();
     StepWriter.writeTotals(reply, all);
     reply.json.writeStringProperty("weight_name", "duration");
-    if (!overview.equals("false")) {
+    if (overview.equals("simplified") || overview.equals("full")) {
       var line = Geometry.lineOf(all);
       geometry.write(reply, overview.equals("full") ? line : Geometry.simplified(line));
     }
@@ -231,6 +231,9 @@ public final class RouteQuery implements Query {
 
   private void writeLeg(Reply reply, Leg leg, StreetView streets) {
     StepWriter.writeTotals(reply, leg.pieces);
+    if (overview.equals("by_legs")) {
+      geometry.write(reply, Geometry.lineOf(leg.pieces));
+    }
     new StepWriter(reply, geometry, leg)
         .write(withSteps ? Step.along(streets, leg.pieces) : List.of());
     if (!annotations.isEmpty()) {

@@ -95,7 +95,7 @@ final class StepWriter {
     writeUnlessEmpty("destinations", step.street().destinations());
     writeUnlessEmpty("exits", step.street().exit());
     beginManeuver(
-        word(step.maneuver().type()), at, departs ? 0 : turn.bearingBefore(), turn.out().bearing());
+        word(step.maneuver().type()), at, departs ? 0 : turn.bearingBefore(), step.bearing());
     writeUnlessEmpty(
         "modifier", departs ? side(leg.from(), at, turn.out()) : word(step.maneuver().side()));
     if (step.exit() > 0) {

@@ -93,11 +93,7 @@ record Stop(
   List<Snap> nearest(RoadIndex index, int most) {
     RoadFilter roads = roads(index);
     double metres = roads.fixesDirection() ? Math.min(radius, SEARCH_METRES) : radius;
-    List<Snap> found = index.nearest(longitude, latitude, most, metres, roads);
-    if (found.isEmpty()) {
-      throw noRoad();
-    }
-    return found;
+    return index.nearest(longitude, latitude, most, metres, roads);
   }
 
   private RoadFilter roads(RoadIndex index) {
@@ -139,7 +135,7 @@ record Stop(
     return metresFrom(point) * Math.sin(Math.toRadians(bearing - heading));
   }
 
-  private HttpError noRoad() {
+  HttpError noRoad() {
     return Refusal.NO_SEGMENT.because(
         "no road suits coordinate %d; widen its radius or its bearing's range".formatted(number));
   }

@@ -59,7 +59,7 @@ public final class TableQuery {
             (json, row, column) ->
                 json.thousandths(Math.round((double) row.times()[column] * scale)));
     matrices =
-        Arrays.stream(request.options.text("annotations").orElse("duration").split("[,;]", -1))
+        Arrays.stream(annotations().split("[,;]", -1))
             .map(name -> Options.oneOf(name, "annotations", List.of("duration", "distance")))
             .distinct()
             .map(name -> name.equals("duration") ? durations : Matrix.DISTANCES)
@@ -67,6 +67,15 @@ public final class TableQuery {
     fallbackSpeed = factor("fallback_speed");
     fallsBackOnSnapped =
         request.options.choice("fallback_coordinate", "input", "snapped").equals("snapped");
+  }
+
+  private String annotations() {
+    String names = request.options.text("annotations").orElse("false");
+    return switch (names) {
+      case "false" -> "duration";
+      case "true" -> "duration,distance";
+      default -> names;
+    };
   }
 
   private List<Stop> side(String name, int longest) {

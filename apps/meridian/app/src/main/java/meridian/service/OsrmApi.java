@@ -1,5 +1,7 @@
 package meridian.service;
 
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -8,7 +10,6 @@ import blackboard.web.Routes;
 import blackboard.wire.access.Need;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
 import meridian.osrm.NearestQuery;
 import meridian.osrm.Query;
@@ -21,8 +22,13 @@ final class OsrmApi {
   private static final List<String> SERVICES =
       List.of("route", "table", "nearest", "match", "trip", "tile");
 
+  private static final Pattern TARGET =
+      Pattern.compile("/(%s|(?!v1/)[^/?]+/v1)(?![^/?])".formatted(String.join("|", SERVICES)));
+
   /** A leg of a thousand segments takes about this much, with its steps and its text. */
   private static final long BYTES_PER_LEG = 400 << 10;
+
+  private static final RouteInput POSTED = RouteInput.ANY_QUERY.andBody();
 
   private final SpaceLink link;
   private final TableReplies tables;
@@ -42,6 +48,10 @@ final class OsrmApi {
         routes,
         "/{service}/v1/{profile}/{coordinates}",
         call -> answer(call.path("service"), call));
+    routes
+        .post("/route/v1/{profile}", Need.READ, POSTED, call -> posted("route", call))
+        .post("/{service}/v1/{profile}", Need.READ, POSTED, call -> posted(call.path("service"), call))
+        .amending(OsrmApi::coded);
     for (String service : SERVICES) {
       refuse(
           routes,
@@ -65,26 +75,44 @@ final class OsrmApi {
     add(routes, pattern, _ -> CompletableFuture.failedFuture(error));
   }
 
-  private CompletableFuture<Response> answer(String service, HttpCall call) {
-    return CompletableFuture.completedFuture(call)
-        .thenCompose(it -> dispatch(service, it))
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(coded(failure)));
+  /** OSRM's clients read a code from every reply, whatever has refused them. */
+  private static HttpError coded(String target, HttpError error) {
+    boolean isUnknown = error.code().equals("not_found") && !target.startsWith("/v1/");
+    return isUnknown || TARGET.matcher(target).lookingAt() ? Refusal.coded(error) : error;
   }
 
-  private CompletableFuture<Response> dispatch(String service, HttpCall call) {
+  private CompletableFuture<Response> answer(String service, HttpCall call) {
+    return read(service, call).get();
+  }
+
+  /** Reading thousands of places would hold up the other connections of an HTTP thread. */
+  private CompletableFuture<Response> posted(String service, HttpCall call) {
+    return CompletableFuture.supplyAsync(() -> read(service, call), Thread::startVirtualThread)
+        .thenComposeAsync(Supplier::get, call.executor());
+  }
+
+  /** Checks a request, and gives what answers it. */
+  private Supplier<CompletableFuture<Response>> read(String service, HttpCall call) {
     return switch (service) {
       case "route" -> {
         lookups.increment();
-        yield run(new RouteQuery(call));
+        var query = new RouteQuery(call);
+        yield () -> run(query);
       }
-      case "nearest" -> run(new NearestQuery(call));
+      case "nearest" -> {
+        var query = new NearestQuery(call);
+        yield () -> run(query);
+      }
       case "table" -> {
         var query = new TableQuery(call, TableReplies.MAX_SIDE);
+        HttpCall parsed = query.request().call();
+        long trips = query.tripCount();
         // Its stops take up to fifty times the bytes of its URL, so it is read again in its turn.
-        yield tables.send(
-            query.request().call(),
-            query.tripCount(),
-            (index, run) -> new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run));
+        yield () ->
+            tables.send(
+                parsed,
+                trips,
+                (index, run) -> new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run));
       }
       default ->
           throw (SERVICES.contains(service) ? Refusal.NOT_IMPLEMENTED : Refusal.INVALID_SERVICE)
@@ -99,14 +127,5 @@ final class OsrmApi {
     }
     long bytes = Math.min(LongJobs.JOB_BYTES, BYTES_PER_LEG * query.request().stopCount());
     return link.lookUpAside(call, bytes, query::answer);
-  }
-
-  private static Throwable coded(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
-    HttpError error = cause instanceof HttpError known ? known : Service.translate(cause);
-    return error == null ? cause : Refusal.coded(error);
   }
 }

@@ -1,5 +1,7 @@
 package meridian.directions;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -28,17 +30,31 @@ class ItineraryTest {
   private SplittableRandom random;
   private Graph graph;
   private RoadIndex index;
+  private final Set<Long> onMainRoads = new HashSet<>();
+  private final Set<Long> circles = new HashSet<>();
 
   /** With a third of its blocks' sides missing, it has many bends and dead ends. */
   private void drawTown(long seed) {
     random = new SplittableRandom(seed);
     var map = new MapText();
+    var classes = new SplittableRandom(~seed);
+    onMainRoads.clear();
+    circles.clear();
     for (int node = 0; node < SIDE * SIDE; node++) {
-      map.node(node, node % SIDE + random.nextDouble(0.8), Math.floorDiv(node, SIDE), "");
+      String circle = classes.nextInt(12) == 0 ? "highway=turning_circle" : "";
+      if (!circle.isEmpty()) {
+        circles.add((long) node);
+      }
+      map.node(node, node % SIDE + random.nextDouble(0.8), Math.floorDiv(node, SIDE), circle);
       for (int other : new int[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
         if (other >= 0 && random.nextInt(3) > 0) {
           String oneWay = random.nextInt(8) > 0 ? "no" : random.nextBoolean() ? "yes" : "-1";
-          map.way(100L * node + other, "highway=road,oneway=" + oneWay, node, other);
+          boolean isMain = classes.nextInt(3) < seed % 4;
+          if (isMain) {
+            onMainRoads.addAll(List.of((long) node, (long) other));
+          }
+          String tags = "highway=%s,oneway=%s".formatted(isMain ? "primary" : "road", oneWay);
+          map.way(100L * node + other, tags, node, other);
         }
       }
     }
@@ -65,14 +81,18 @@ class ItineraryTest {
     return edge == stop || edge == graph.edge(graph.heads()[stop], graph.tail(stop));
   }
 
-  private boolean mayTurnRound(int edge) {
+  private long turningMillis(int edge) {
     int node = graph.heads()[edge];
     int[] others =
         IntStream.range(0, graph.vertexCount())
             .filter(v ->
                 v != graph.tail(edge) && (graph.edge(node, v) >= 0 || graph.edge(v, node) >= 0))
             .toArray();
-    return others.length != 1 || graph.edge(node, others[0]) < 0;
+    long id = graph.ids()[node];
+    if (circles.contains(id) || Arrays.stream(others).allMatch(v -> graph.edge(node, v) < 0)) {
+      return 20_000;
+    }
+    return others.length > 1 && !onMainRoads.contains(id) ? 60_000 : NEVER;
   }
 
   /** Each time is that at which the car enters a segment, having passed the stops so far. */
@@ -84,9 +104,9 @@ class ItineraryTest {
         int edge = step % times.length;
         int node = graph.heads()[edge];
         for (int next = graph.firstEdge()[node]; next < graph.firstEdge()[node + 1]; next++) {
-          if (times[edge] + graph.weights()[edge] < times[next]
-              && (!isOn(next, edge) || mayTurnRound(edge))) {
-            times[next] = times[edge] + graph.weights()[edge];
+          long time = times[edge] + graph.weights()[edge];
+          if (time < times[next]) {
+            times[next] = Math.min(times[next], time + (isOn(next, edge) ? turningMillis(edge) : 0));
           }
         }
       }
@@ -122,7 +142,7 @@ class ItineraryTest {
   }
 
   @Test
-  void aCarThatGoesStraightOnTurnsRoundOnlyAtJunctionsAndTakesTheBestSuchWay() {
+  void aCarThatGoesStraightOnTurnsRoundOnlyAtTurningPlacesAndTakesTheBestSuchWay() {
     int compared = 0;
     for (long seed = 0; seed < 60; seed++) {
       drawTown(seed);

@@ -1,5 +1,6 @@
 package meridian.directions;
 
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -77,10 +78,23 @@ class RandomStopsTest {
     }
   }
 
+  @Test
+  void amongMainRoadsRoutesAreStillWalksAndCells() {
+    LongFunction<String> classes = way -> way % 3 == 0 ? "road" : "primary";
+    inTowns(0.25, classes, trial -> {
+      trial.checkWalks();
+      trial.checkTable();
+    });
+  }
+
   private void inTowns(double zones, Consumer<Trial> check) {
+    inTowns(zones, _ -> "road", check);
+  }
+
+  private void inTowns(double zones, LongFunction<String> classes, Consumer<Trial> check) {
     for (long seed = 0; seed < TOWNS; seed++) {
       try {
-        check.accept(new Trial(seed, zones));
+        check.accept(new Trial(seed, zones, classes));
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed + ": " + e, e);
       }
@@ -99,12 +113,16 @@ class RandomStopsTest {
     final Map<List<Long>, Integer> weights = new HashMap<>();
 
     Trial(long seed, double zones) {
+      this(seed, zones, _ -> "road");
+    }
+
+    Trial(long seed, double zones, LongFunction<String> classes) {
       random = new SplittableRandom(seed);
       hasObstacles = seed % 4 > 0;
       var mix =
           new RandomTown.Mix(
               random.nextDouble(0.1, 0.35), random.nextDouble(0.25), zones, hasObstacles);
-      town = new RandomTown(random, mix, folder);
+      town = new RandomTown(random, mix, folder, classes);
       space.load(town.graph, List.of(), new CellTree.Sizes(4, 2, random.nextBoolean() ? 1000 : 8));
       whole = new RoadIndex(space);
       close(random.nextBoolean() ? 0 : 0.08);
@@ -165,9 +183,9 @@ class RandomStopsTest {
 
     /** A car that a restriction has sent into a road cannot turn at a closure there. */
     void checkTime(List<Snap> stops) {
-      OptionalLong most = new TownDriver(town, weights, !hasObstacles).leastMillis(stops);
+      OptionalLong most = new TownDriver(town, weights, !hasObstacles, false).leastMillis(stops);
       if (most.isPresent()) {
-        long least = new TownDriver(town, weights, true).leastMillis(stops).orElseThrow();
+        long least = new TownDriver(town, weights, true, true).leastMillis(stops).orElseThrow();
         assertThat(
                 Itinerary.through(index, stops, _ -> Onward.STRAIGHT)
                     .map(Trial::millis)

@@ -1,5 +1,6 @@
 package meridian.directions;
 
+import java.util.OptionalInt;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,10 +17,12 @@ import meridian.osm.RandomTown;
  * nothing of copies.
  *
  * @param weights the open segments, by their ends
+ * @param evadesBans whether a car that has met a ban on its leg turns round at a junction for
+ *     nothing, as one without a direction does
  */
-record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean turnsAtClosures) {
+record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean turnsAtClosures, boolean evadesBans) {
   /** The car is at the last of its nodes, and has passed so many stops. */
-  private record State(List<Long> past, int passed, boolean hasJustStopped) {}
+  private record State(List<Long> past, int passed, boolean hasJustStopped, boolean metBan) {}
 
   private record Car(State state, long millis) {}
 
@@ -27,12 +30,12 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
     var queue = new PriorityQueue<>(Comparator.comparingLong(Car::millis));
     Snap start = stops.getFirst();
     if (start.isNode()) {
-      queue.add(new Car(new State(List.of(start.from()), 1, false), 0));
+      queue.add(new Car(new State(List.of(start.from()), 1, false, false), 0));
     }
     for (List<Long> side : weights.keySet()) {
       if (holds(side, start)) {
-        var behind = new State(List.of(side.getFirst()), 0, false);
-        queue.add(drive(new Car(behind, -millisTo(side, start)), side, stops));
+        var behind = new State(List.of(side.getFirst()), 0, false, false);
+        queue.add(drive(new Car(behind, -millisTo(side, start)), side, stops, true));
       }
     }
     Set<State> settled = new HashSet<>();
@@ -41,7 +44,10 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
       if (car.state.passed == stops.size()) {
         return OptionalLong.of(car.millis);
       } else if (settled.add(car.state)) {
-        sidesFrom(car.state).forEach(side -> queue.add(drive(car, side, stops)));
+        for (List<Long> side : sidesFrom(car.state)) {
+          queue.add(drive(car, side, stops, true));
+          queue.add(drive(car, side, stops, false));
+        }
       }
     }
     return OptionalLong.empty();
@@ -54,11 +60,26 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
       if (weights.containsKey(List.of(here, next))
           && town.obeysTags(state.past, next)
           && (!RandomTown.turnsRound(state.past, next)
-              || (!state.hasJustStopped && isTurningPlace(here)))) {
+              || (!state.hasJustStopped && isTurningPlace(here) && turningMillis(state).isPresent()))) {
         sides.add(List.of(here, next));
       }
     }
     return sides;
+  }
+
+  private OptionalInt turningMillis(State state) {
+    List<Long> last = state.past.subList(state.past.size() - 2, state.past.size());
+    long here = last.getLast();
+    if (state.metBan) {
+      return OptionalInt.of(0);
+    } else if (town.neighbours(here).stream()
+        .noneMatch(next ->
+            next != (long) last.getFirst()
+                && weights.containsKey(List.of(here, next))
+                && town.obeysTags(last, next))) {
+      return OptionalInt.of(20_000);
+    }
+    return town.neighbours(here).size() > 2 ? OptionalInt.of(60_000) : OptionalInt.empty();
   }
 
   boolean isTurningPlace(long node) {
@@ -68,7 +89,8 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
                 .anyMatch(to -> !weights.containsKey(List.of(node, to))));
   }
 
-  private Car drive(Car car, List<Long> side, List<Snap> stops) {
+  /** A car may pass a stop at a node, and come back to it from another side. */
+  private Car drive(Car car, List<Long> side, List<Snap> stops, boolean mayStopAtNode) {
     int passed = car.state.passed;
     long driven = 0;
     while (passed < stops.size()
@@ -79,11 +101,19 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
     boolean stopsAtNode = false;
     if (passed < stops.size()) {
       driven = weights.get(side);
-      stopsAtNode = stops.get(passed).isNode() && stops.get(passed).to() == side.getLast();
+      stopsAtNode = mayStopAtNode && stops.get(passed).isNode() && stops.get(passed).to() == side.getLast();
     }
     List<Long> past = town.after(car.state.past, side.getLast());
+    boolean metBan =
+        evadesBans
+            && (town.beginsRestriction(past) || (car.state.metBan && passed == car.state.passed));
+    int turn =
+        RandomTown.turnsRound(car.state.past, side.getLast())
+            ? turningMillis(car.state).orElseThrow()
+            : 0;
     return new Car(
-        new State(past, passed + (stopsAtNode ? 1 : 0), stopsAtNode), car.millis + driven);
+        new State(past, passed + (stopsAtNode ? 1 : 0), stopsAtNode, metBan),
+        car.millis + turn + driven);
   }
 
   private static boolean holds(List<Long> side, Snap stop) {

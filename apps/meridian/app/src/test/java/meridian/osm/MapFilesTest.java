@@ -73,12 +73,12 @@ class MapFilesTest {
     map.raw(
         "<way id='2'><nd ref='2'/><nd ref='8' lon='0.001' lat='0.001'/><nd ref='9'/><nd ref='3'/>%s</way>"
             .formatted(ROAD));
-    map.way(3, "highway=primary,access=private", 2, 3);
+    map.way(3, "highway=primary,access=no", 2, 3);
     assertThat(map.read(folder).ids()).containsExactly(1, 2, 8);
     assertThat(map.notes)
         .containsExactly(
             "Left out segments with a node that the file lacks: 2, such as node 9 of way 2",
-            "Left out ways whose access tags do not admit a car: 1, such as way 3 (access=private)");
+            "Left out ways whose access tags do not admit a car: 1, such as way 3 (access=no)");
   }
 
   /** The reader takes ways by their places, so here it meets way 5 between way 1 and way 4. */

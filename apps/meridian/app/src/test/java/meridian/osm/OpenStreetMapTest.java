@@ -50,7 +50,7 @@ class OpenStreetMapTest {
             .addWays(way(1, "highway", "primary", "oneway", "-1", "maxspeed", "20 mph"))
             .addWays(way(2, "highway", "motorway"))
             .addWays(way(3, "highway", "footway"))
-            .addWays(way(4, "highway", "service", "access", "private"))
+            .addWays(way(4, "highway", "service", "access", "no"))
             .addWays(way(-1, "highway", "primary"));
     var block =
         Osmformat.PrimitiveBlock.newBuilder()

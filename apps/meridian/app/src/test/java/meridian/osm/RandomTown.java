@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.function.LongFunction;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ public final class RandomTown {
   public final Set<Long> barriers = new HashSet<>();
 
   private final SplittableRandom random;
+  private final LongFunction<String> classes;
   private final MapText text = new MapText();
   private final Map<List<Long>, Long> ways = new HashMap<>();
   private final Map<Long, Set<Long>> neighbours = new HashMap<>();
@@ -40,7 +42,13 @@ public final class RandomTown {
   private final Graph unrestricted;
 
   public RandomTown(SplittableRandom random, Mix mix, Path folder) {
+    this(random, mix, folder, _ -> "road");
+  }
+
+  /** {@code classes} gives each way's class by its id. */
+  public RandomTown(SplittableRandom random, Mix mix, Path folder, LongFunction<String> classes) {
     this.random = random;
+    this.classes = classes;
     for (long node = 0; node < SIDE * SIDE; node++) {
       if (mix.obstacles() && random.nextInt(15) == 0) {
         barriers.add(node);
@@ -64,7 +72,7 @@ public final class RandomTown {
   private void addWay(long one, long other, Mix mix) {
     long way = ways.size() + 1L;
     boolean inZone = random.nextDouble() < mix.zones();
-    var tags = new StringBuilder("highway=road");
+    var tags = new StringBuilder("highway=" + classes.apply(way));
     // One road in eight of a zone is so in only one direction.
     int openSide = random.nextInt(16);
     for (int side = 0; side < 2; side++) {
@@ -198,6 +206,10 @@ public final class RandomTown {
       }
     }
     return true;
+  }
+
+  public boolean beginsRestriction(List<Long> past) {
+    return beginnings.contains(past);
   }
 
   /** What a car remembers at the next node: its last segment, and any restriction that it is in. */

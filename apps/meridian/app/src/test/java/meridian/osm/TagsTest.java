@@ -31,7 +31,12 @@ class TagsTest {
           motor_vehicle=agricultural;forestry > CLOSED > CLOSED
           motor_vehicle=delivery; destination > LOCAL > LOCAL
           access=customers > LOCAL > LOCAL
-          access=permit > CLOSED > CLOSED
+          access=permit > PRIVATE > PRIVATE
+          access=agricultural > CLOSED > CLOSED
+          motor_vehicle:backward=private > OPEN > CLOSED
+          highway=track,access=private > CLOSED > CLOSED
+          highway=pedestrian,motor_vehicle=delivery > CLOSED > CLOSED
+          route=ferry,access=private > CLOSED > CLOSED
           access=whatever > CLOSED > CLOSED
           access=no,motorcar=whatever > CLOSED > CLOSED
           motor_vehicle:forward=no > CLOSED > OPEN
@@ -48,9 +53,9 @@ class TagsTest {
           hov=designated,access=yes > CLOSED > CLOSED
           hov:lanes=designated|designated,motor_vehicle=yes > CLOSED > CLOSED
           access=no,hour_on=07:00,hour_off=09:00 > OPEN > OPEN
-          access=private,access:forward=no,hour_on=07:00 > CLOSED > CLOSED
-          access=private,hour_on=07:00 > CLOSED > CLOSED
-          access=private,motorcar=no,hour_on=07:00 > CLOSED > CLOSED
+          access=private,access:forward=no,hour_on=07:00 > PRIVATE > PRIVATE
+          access=private,hour_on=07:00 > PRIVATE > PRIVATE
+          access=private,motorcar=no,hour_on=07:00 > PRIVATE > PRIVATE
           maxheight=6'0'' > CLOSED > CLOSED
           maxheight=6 ft 6 in > CLOSED > CLOSED
           maxheight=6 ft 7 in > OPEN > OPEN
@@ -147,7 +152,7 @@ class TagsTest {
           barrier=bollard,motorcar=yes > OPEN
           barrier=something_new > CLOSED
           barrier=gate > OPEN
-          barrier=gate,access=private > CLOSED
+          barrier=gate,access=private > PRIVATE
           barrier=gate,locked=yes > CLOSED
           barrier=lift_gate,access=customers > LOCAL
           barrier=toll_booth > OPEN

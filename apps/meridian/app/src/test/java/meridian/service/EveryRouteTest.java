@@ -36,6 +36,8 @@ class EveryRouteTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String OSRM = "GET /{service}/v1/{profile}/{coordinates}";
 
+  private static final String OSRM_POST = "POST /{service}/v1/{profile}";
+
   /** Routes that give a fixed reply at once: the map's files, and refusals of OSRM's URLs. */
   private static final String FIXED =
       "GET /(\\w+\\.(js|css)|(route|table|nearest|match|trip|tile)/.*)?";
@@ -117,6 +119,10 @@ class EveryRouteTest {
                 Case.of("GET /v1/reach", 200, "?origin=a", ""),
                 Case.of("GET /v1/isochrone", 200, "?from=3&seconds=86400", ""),
                 Case.of("GET /v1/roads", 200, "?box=-1,-1,1,1", ""),
+                new Case(OSRM_POST, 200, "/table/v1/car", "{\"destinations\":[0],%s}".formatted(posted(5000))),
+                new Case(OSRM_POST, 200, "/nearest/v1/car", "{\"number\":10,%s}".formatted(posted(1000))),
+                new Case(OSRM_POST, 400, "/table/v1/car", "{\"coordinates\":\"polyline(%s)\"}".formatted("AA@@".repeat(500_000))),
+                new Case("POST /route/v1/{profile}", 400, "/route/v1/car", "{%s}".formatted(posted(10_000))),
                 new Case(OSRM, 200, "/table/v1/driving/" + places + "?destinations=0", ""),
                 new Case(
                     OSRM,
@@ -199,6 +205,10 @@ class EveryRouteTest {
 
   private static long node(int index) {
     return GridTown.node(index % SIDE, index / SIDE);
+  }
+
+  private static String posted(int count) {
+    return "\"coordinates\":[%s]".formatted(joined(count, ",", _ -> "[0,0.002]"));
   }
 
   private static String filled(String part) {

@@ -118,7 +118,7 @@ class OsrmTest {
           0.008,0;0.026,0 > depart Far Road, on ramp left, merge slight left M1, off ramp slight right Port, fork slight right, arrive
           0.0015,0.002;-0.0035,0.002 > depart Top Road, notification straight Ferry, notification straight Quay, arrive Quay
           0.009,0.003;0.023,0.003 > depart M1, arrive M1
-          0.0005,0;0,0&bearings=90,20; > depart High Street B1, continue uturn High Street B1, arrive High Street B1
+          0.0005,0;0,0&bearings=90,20; > depart High Street B1, new name straight East Road, roundabout slight right 4 East Road, exit roundabout slight right 4 East Road, new name straight High Street B1, arrive High Street B1
           0.002,0.00202;0,0.002&bearings=0,20; > depart Große Straße, end of road left Top Road, arrive Top Road
           0.0025,0.002;0.00302,0.0021&approaches=;curb > depart Top Road, continue uturn Top Road, arrive right Top Road
           0.004,0;0.004,0 > depart East Road, arrive East Road
@@ -207,11 +207,11 @@ class OsrmTest {
       textBlock =
           """
           0.001,0;0.002,0.0005;0.003,0?continue_straight=false > [[1,2,10], [10,2,3]]
-          0.001,0;0.002,0.0005;0.003,0?continue_straight=true > [[1,2,10], [2,10,11,10,2,3]]
-          0.001,0;0.002,0.001;0.003,0?waypoints=0;2 > [[1,2,10,11,10,2,3]]
+          0.001,0;0.002,0.0005;0.003,0?continue_straight=true > [[1,2,10], [2,10,11,13,11,10,2,3]]
+          0.001,0;0.002,0.001;0.003,0?waypoints=0;2 > [[1,2,10,11,13,11,10,2,3]]
           0.002,0.001;0.003,0.002;0.002,0.001? > [[10,11,13], [13,11,10]]
           0.001,0;0.0021,0.0005?approaches=;curb > [[1,2,10]]
-          0.001,0;0.0019,0.0005?approaches=;curb > [[1,2,10,11,10,2]]
+          0.001,0;0.0019,0.0005?approaches=;curb > [[1,2,10,11,13,11,10,2]]
           0.008,0;0.009,0.0015;0.007,0?continue_straight=false > [[21,25], [25,21]]
           0.003,-0.004;0.003,-0.006;0.005,-0.006?continue_straight=false > [[42,43], [43,42,44]]
           0.006,-0.002;0.007,0? > [[20,21]]
@@ -382,10 +382,79 @@ class OsrmTest {
           /tile/v1/driving/tile(1,2,13).mvt > NotImplemented
           """)
   void aRefusalHasOsrmsCode(String target, String code) {
-    var request = HttpRequest.newBuilder(service.url().resolve(target)).build();
+    assertThat(refusal("GET", target, "")).isEqualTo("400 " + code);
+  }
+
+  private static String refusal(String method, String target, String body) {
+    var request =
+        HttpRequest.newBuilder(service.url().resolve(target))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
     var reply = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
     JsonNode json = JsonMapper.shared().readTree(reply.body());
-    assertThat(reply.statusCode() + " " + json.path("code").asString("")).isEqualTo("400 " + code);
     assertThat(json.path("message").asString()).isNotEmpty();
+    return (reply.statusCode() + " " + json.path("code").asString("")).strip();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          GET > /route > '' > 404 InvalidUrl
+          GET > /route/v1/driving/0,0/0,0 > '' > 404 InvalidUrl
+          GET > /v1/nothing > '' > 404
+          PUT > /route/v1/driving/0,0;0,0 > '' > 405 InvalidMethod
+          GET > /route/v1/driving/0,0;0,0 > text > 400 InvalidQuery
+          POST > /route/v1/driving > '' > 400 InvalidQuery
+          POST > /route/v1/driving > {} > 400 InvalidQuery
+          POST > /route/v1/driving > {"coordinates":[[0,0],[0,0] > 400 InvalidQuery
+          POST > /route/v1/driving > {"coordinates":[[0,0],[0,0,0]]} > 400 InvalidQuery
+          POST > /route/v1/driving > {"coordinates":[[0,0],[0,{}]]} > 400 InvalidQuery
+          POST > /route/v1/driving > {"coordinates":[[0,0],[0,0]],"stops":true} > 400 InvalidQuery
+          POST > /route/v1/driving > {"coordinates":[[0,0]]} > 400 InvalidOptions
+          POST > /route/v1/driving > {"coordinates":[[0,0],[0,0]],"format":"flatbuffers"} > 400 NotImplemented
+          POST > /match/v1/driving > {"coordinates":[[0,0],[0,0]]} > 400 NotImplemented
+          POST > /route/v1/foot > {"coordinates":[[0,0],[0,0]]} > 400 InvalidValue
+          """)
+  void soHasOneOfAnotherMethodOrPath(String method, String target, String body, String expected) {
+    assertThat(refusal(method, target, body)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          route > ?steps=true&bearings=270,20;&radiuses=unlimited;50 > "steps":true,"bearings":[[270,20],null],"radiuses":["unlimited",50]
+          route > ?annotations=nodes,speed&overview=false > "annotations":["nodes","speed"],"overview":"false","exclude":[],"hints":[null,"x"],"format":"json"
+          table > ?sources=1&annotations=duration,distance > "sources":[1],"annotations":true
+          nearest > ?number=2&approaches=curb; > "number":2,"approaches":["curb",null]
+          """)
+  void aPostIsAnsweredAsItsUrlWouldBe(String name, String query, String fields) {
+    String path = "/" + name + "/v1/driving";
+    JsonNode expected = ((ObjectNode) client.get(path + "/" + TRIP + query)).without("run");
+    for (String coordinates : List.of("[[5e-4,0],[0.002,0.0015]]", "\"polyline(?cBkHkH)\"")) {
+      String body = "{\"coordinates\":%s,%s}".formatted(coordinates, fields);
+      JsonNode reply = ((ObjectNode) client.post(path + "?wait_ms=9000", body)).without("run");
+      assertThat(reply).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void eachLegMayHaveItsOwnLine() {
+    JsonNode route = route(TRIP + ";0.002,0.002?overview=by_legs&geometries=geojson");
+    assertThat(route.has("geometry")).isFalse();
+    assertThat(route.at("/legs/0/geometry"))
+        .isEqualTo(route(TRIP + "?overview=full&geometries=geojson").path("geometry"));
+    assertThat(route.at("/legs/1/geometry/coordinates")).hasToString("[[0.002,0.0015],[0.002,0.002]]");
+  }
+
+  @Test
+  void nearestAnswersEachOfSeveralCoordinatesByItself() {
+    String nearest = "/nearest/v1/driving/0.0016,0.0003";
+    JsonNode groups = client.get(nearest + ";1,1?number=2&radiuses=;99").path("waypoints");
+    assertThat(groups.path(0)).isEqualTo(client.get(nearest + "?number=2").path("waypoints"));
+    assertThat(groups.at("/1/code").asString()).isEqualTo("NoSegment");
   }
 }

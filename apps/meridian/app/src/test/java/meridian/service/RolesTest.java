@@ -105,6 +105,8 @@ class RolesTest {
           """
           read    | 200 | GET /v1/route?from=1&to=2
           read    | 400 | GET /route/v1/driving/0,0;0,0
+          read    | 400 | POST /route/v1/driving nonsense
+          read    | 400 | POST /table/v1/driving nonsense
           read    | 400 | POST /v1/routes nonsense
           read    | 200 | GET /v1/table?from=1&to=2
           read    | 400 | POST /v1/table nonsense

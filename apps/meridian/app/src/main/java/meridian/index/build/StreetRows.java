@@ -72,6 +72,9 @@ final class StreetRows {
     return new WayPage(key, ids, directions, firstNode, nodes.toArray());
   }
 
+  /** A way has a second entry in a row for its arms at turning circles. */
+  private record Entry(int way, boolean atCircle) {}
+
   private final class Row {
     private final IntArrayList firstArm = IntArrayList.from(0);
     private final IntArrayList neighbours = new IntArrayList();
@@ -79,7 +82,7 @@ final class StreetRows {
     private final IntArrayList bearings = new IntArrayList();
     private final LongArrayList outsiders = new LongArrayList();
     private final LongIntHashMap indexOfNode = new LongIntHashMap();
-    private final Map<Integer, Integer> indexOfWay = new LinkedHashMap<>();
+    private final Map<Entry, Integer> indexOfWay = new LinkedHashMap<>();
     private final int natives;
 
     Row(long[] labels, IntUnaryOperator nodeOfPlace) {
@@ -131,13 +134,13 @@ final class StreetRows {
         outsiders.add(id);
       }
       neighbours.add(indexOfNode.get(id));
-      int way = number(indexOfWay, Math.max(owner, ~owner));
+      int way = number(indexOfWay, new Entry(Math.max(owner, ~owner), streets.turningCircles().get(node)));
       arms.add(way << Streets.FLAG_BITS | flags | (owner >= 0 ? Streets.FORWARD : 0));
       bearings.add((int) Math.round(order.plane().bearing(node, neighbour)) % 360);
     }
 
     Streets finish(long cell) {
-      List<Street> ways = indexOfWay.keySet().stream().map(streets.streets()::get).toList();
+      List<Street> ways = indexOfWay.keySet().stream().map(way -> streets.streets().get(way.way).with(way.atCircle ? Street.AT_TURNING_CIRCLE : 0)).toList();
       Map<String, Integer> texts = new LinkedHashMap<>();
       int[] signs =
           ways.stream()

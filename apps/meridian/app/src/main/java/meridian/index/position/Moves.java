@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import meridian.graph.Copy;
 import meridian.index.Adjacency;
@@ -70,11 +69,6 @@ public final class Moves {
     return !segment(from, to).loaded() && isOpen(from, to);
   }
 
-  /** The copies that may take a segment. */
-  long[] tails(long from, long to) {
-    return segment(from, to).tails();
-  }
-
   /** The copies that a segment leads to. */
   public LongStream heads(long from, long to) {
     return Arrays.stream(segment(from, to).heads()).distinct();
@@ -99,8 +93,12 @@ public final class Moves {
         .isPresent();
   }
 
-  long cell(long from, long to) {
-    return segment(from, to).cell();
+  long node(long vertex) {
+    return tables.id(vertex);
+  }
+
+  public TurningPlaces turningPlaces() {
+    return new TurningPlaces(nodes, this);
   }
 
   /** The nodes that a loaded or added segment joins to this one, be it open or closed. */
@@ -111,24 +109,6 @@ public final class Moves {
         .distinct()
         .forEach(vertex -> inward.forEachStep(vertex, vertices));
     return vertices.build().map(tables::id).filter(id -> id != node).distinct().sorted().toArray();
-  }
-
-  /**
-   * The node that a car must go on to. It is empty where the car may turn round: at a junction, a
-   * dead end, a barrier, a closure, or either end of a zone.
-   */
-  public OptionalLong onward(long previous, long node) {
-    long[] others = Arrays.stream(neighbours(node)).filter(id -> id != previous).toArray();
-    return others.length == 1
-            && isOpen(node, others[0])
-            && !isBarrier(node)
-            && isInZone(previous, node) == isInZone(node, others[0])
-        ? OptionalLong.of(others[0])
-        : OptionalLong.empty();
-  }
-
-  private boolean isInZone(long from, long to) {
-    return heads(from, to).anyMatch(this::isInZone);
   }
 
   /** Whether a car at this copy has come into a zone from an open road. */
@@ -170,9 +150,17 @@ public final class Moves {
         return weight < 0 ? Optional.empty() : Optional.of(new Car(head, car.cost + weight));
       }
     }
-    return turnedRound(car, from)
-        .or(() -> outOfZone(car, from))
-        .flatMap(next -> step(next, from, to));
+    return turnedSlowly(car, from)
+        .flatMap(next -> step(next, from, to))
+        .or(() -> turnedRound(car, from).or(() -> outOfZone(car, from)).flatMap(next -> step(next, from, to)));
+  }
+
+  /** The car after it has turned round, if its copy is charged for that. */
+  private Optional<Car> turnedSlowly(Car car, long node) {
+    return Arrays.stream(nodes.copies(nodes.end(node)))
+        .filter(copy -> copy != car.copy && weightOfEdge(tables, car.copy, copy) > 0)
+        .mapToObj(copy -> new Car(copy, car.cost + weightOfEdge(tables, car.copy, copy)))
+        .findAny();
   }
 
   /** The car after it has turned round, if its copy may do so only at a closure and faces one. */
@@ -206,6 +194,7 @@ public final class Moves {
             .or(() -> outOfZone(car, node))
             .map(next -> costTo(next, node, end))
             .orElse(Times.NEVER);
+    least = Math.min(least, turnedSlowly(car, node).map(next -> costTo(next, node, end)).orElse(least));
     for (int i = 0; i < end.vertices().length; i++) {
       long vertex = end.vertices()[i];
       if (vertex == car.copy

@@ -1,5 +1,7 @@
 package meridian.index.position;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,7 +22,14 @@ public final class PointTable {
   private final List<Trips.Stop> starts;
   private final List<Trips.Stop> finishes;
   private final ManyToMany search;
-  private final Map<Long, IntArrayList> columnsByNode = new HashMap<>();
+  private final DirectedTrips directed;
+  private final boolean hasDirections;
+
+  /** For each end, the number of its first terminal among those of its side; last their count. */
+  private final int[] firstRows;
+
+  private final int[] firstColumns;
+  private final Map<Long, IntArrayList> columnsByPlace = new HashMap<>();
   private final @Nullable Networks[] startNetworks;
   private final @Nullable Networks[] finishNetworks;
 
@@ -40,9 +49,13 @@ public final class PointTable {
     search =
         new ManyToMany(
             trips.nodes(), terminals(starts), terminals(finishes), ManyToMany.MATRIX_BYTES);
+    directed = new DirectedTrips(trips.nodes());
+    hasDirections = Stream.concat(starts.stream(), finishes.stream()).anyMatch(Trips.Stop::isDirected);
+    firstRows = firstTerminals(starts);
+    firstColumns = firstTerminals(finishes);
     for (int column = 0; column < to.size(); column++) {
-      for (long node : nodesBeside(finishes.get(column))) {
-        columnsByNode.computeIfAbsent(node, _ -> new IntArrayList(1)).add(column);
+      for (long place : placesBeside(finishes.get(column))) {
+        columnsByPlace.computeIfAbsent(place, _ -> new IntArrayList(1)).add(column);
       }
     }
     startNetworks = new Networks[from.size()];
@@ -50,24 +63,33 @@ public final class PointTable {
   }
 
   private static List<Terminal> terminals(List<Trips.Stop> stops) {
-    return stops.stream().map(Trips.Stop::terminal).toList();
+    return stops.stream().flatMap(stop -> stop.terminals().stream()).toList();
+  }
+
+  private static int[] firstTerminals(List<Trips.Stop> stops) {
+    int[] first = new int[stops.size() + 1];
+    for (int i = 0; i < stops.size(); i++) {
+      first[i + 1] = first[i] + stops.get(i).terminals().size();
+    }
+    return first;
   }
 
   /** Two ends that a direct route joins have one of these in common. */
-  private static long[] nodesBeside(Trips.Stop end) {
-    Stretch stretch = end.stretch();
-    return stretch == null
-        ? new long[] {Math.min(end.snap().from(), end.snap().to())}
-        : stretch.nodes();
+  private long[] placesBeside(Trips.Stop end) {
+    long segment = ~Math.min(end.snap().from(), end.snap().to());
+    return hasDirections
+        ? LongStream.concat(LongStream.of(segment), directed.vicinity(end).neighbourhoods())
+            .toArray()
+        : new long[] {segment};
   }
 
   public TripTable.Row row(int number, boolean lengths) {
     TripTable.Row row = ownRow(number, lengths);
-    boolean isDirected = starts.get(number).stretch() != null;
+    boolean isDirected = starts.get(number).isDirected();
     TripTable.Row swung = null;
     for (int column = 0; column < finishes.size(); column++) {
       if (row.times()[column] == Route.UNREACHABLE
-          && (isDirected || finishes.get(column).stretch() != null)) {
+          && (isDirected || finishes.get(column).isDirected())) {
         swung = swung == null ? lastResort().ownRow(number, lengths) : swung;
         row.times()[column] = swung.times()[column];
         if (lengths) {
@@ -91,8 +113,8 @@ public final class PointTable {
 
   private int[] columnsBeside(Trips.Stop start) {
     var columns = new BitSet();
-    for (long node : nodesBeside(start)) {
-      IntArrayList some = columnsByNode.get(node);
+    for (long place : placesBeside(start)) {
+      IntArrayList some = columnsByPlace.get(place);
       for (int i = 0; some != null && i < some.size(); i++) {
         columns.set(some.get(i));
       }
@@ -102,11 +124,14 @@ public final class PointTable {
 
   private TripTable.Row ownRow(int number, boolean lengths) {
     Trips.Stop start = starts.get(number);
-    ManyToMany.Row found = search.row(number, lengths);
+    ManyToMany.Row found = hasDirections ? byBestGates(number, lengths) : search.row(number, lengths);
     long[] costs = found.costs();
-    var directed = new DirectRoutes(trips.nodes(), start, false);
     for (int column : columnsBeside(start)) {
-      Route direct = trips.direct(start, finishes.get(column), directed::to);
+      Trips.Stop finish = finishes.get(column);
+      Route direct =
+          start.isDirected() || finish.isDirected()
+              ? trips.standing(start, finish).orFaster(directed.direct(start, finish, false))
+              : trips.direct(start, finish);
       if (direct.reachable() && direct.time() <= costs[column]) {
         costs[column] = direct.time();
         if (lengths) {
@@ -120,6 +145,24 @@ public final class PointTable {
       }
     }
     return new TripTable.Row(costs, found.metres());
+  }
+
+  private ManyToMany.Row byBestGates(int number, boolean lengths) {
+    var best = ManyToMany.Row.unreached(finishes.size(), lengths);
+    for (int row = firstRows[number]; row < firstRows[number + 1]; row++) {
+      ManyToMany.Row found = search.row(row, lengths);
+      for (int finish = 0; finish < finishes.size(); finish++) {
+        for (int column = firstColumns[finish]; column < firstColumns[finish + 1]; column++) {
+          if (found.costs()[column] < best.costs()[finish]) {
+            best.costs()[finish] = found.costs()[column];
+            if (lengths) {
+              best.metres()[finish] = found.metres()[column];
+            }
+          }
+        }
+      }
+    }
+    return best;
   }
 
   private long time(long cost, int row, int column) {

@@ -7,7 +7,7 @@ package meridian.index.position;
  *     is the place itself if the car may face any way
  * @param copy the car's vertex at the node ahead, which holds what matters of its way so far, or
  *     {@link #ANY_COPY}
- * @param keepsOn whether the car keeps to its {@link Stretch}, or may swing round at any node
+ * @param keepsOn whether the car turns round only at {@link TurningPlaces}, or at any node
  */
 public record Pose(Snap place, Snap facing, long copy, boolean keepsOn) {
   /** A car that starts has no past, and one that finishes may have any. */
@@ -28,7 +28,7 @@ public record Pose(Snap place, Snap facing, long copy, boolean keepsOn) {
     return new Pose(place, facing, vertex, keepsOn);
   }
 
-  /** The last resort where a place fixes the direction, and no junction lets the car turn. */
+  /** For a car that has no turning place, or that may as well turn round where it stands. */
   public Pose swingingRound() {
     return new Pose(place, facing, copy, false);
   }

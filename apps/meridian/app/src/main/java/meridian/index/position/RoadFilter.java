@@ -17,6 +17,11 @@ public interface RoadFilter {
     return false;
   }
 
+  /** If not, the position may be that of a building. */
+  default boolean isForMovingCar() {
+    return false;
+  }
+
   default RoadFilter and(RoadFilter other) {
     return new Both(this, other);
   }
@@ -38,6 +43,11 @@ public interface RoadFilter {
     public boolean fixesDirection() {
       return true;
     }
+
+    @Override
+    public boolean isForMovingCar() {
+      return true;
+    }
   }
 
   record Both(RoadFilter one, RoadFilter other) implements RoadFilter {
@@ -49,6 +59,11 @@ public interface RoadFilter {
     @Override
     public boolean fixesDirection() {
       return one.fixesDirection() || other.fixesDirection();
+    }
+
+    @Override
+    public boolean isForMovingCar() {
+      return one.isForMovingCar() || other.isForMovingCar();
     }
   }
 }

@@ -34,4 +34,9 @@ public record SnapQuery(
   public SnapQuery onNetwork(double metres) {
     return new SnapQuery(longitude, latitude, end, metres, filter, true, most, staysOnSegments);
   }
+
+  /** The same among some of its roads, within a distance. */
+  public SnapQuery among(RoadFilter roads, double metres) {
+    return new SnapQuery(longitude, latitude, end, metres, filter.and(roads), onlyConnected, most, staysOnSegments);
+  }
 }

@@ -1,11 +1,13 @@
 package meridian.index.position;
 
+import meridian.rules.Times;
+import meridian.index.search.Search;
+import java.util.function.LongFunction;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import meridian.graph.Copy;
@@ -39,14 +41,10 @@ public record Trips(Tables tables, Nodes nodes) {
     boolean leadsTo(Side other) {
       return from == other.from && to == other.to && before <= other.before;
     }
-
-    Stretch asStretch() {
-      return Stretch.of(from, to);
-    }
   }
 
-  /** An end with a direction has a stretch, and its terminal lies at the far end of that. */
-  record Stop(Pose pose, List<Side> sides, Terminal terminal, @Nullable Stretch stretch) {
+  /** An end with a direction has a vicinity, whose gates take the place of its terminal. */
+  record Stop(Pose pose, List<Side> sides, Terminal terminal, @Nullable Vicinity vicinity) {
     Snap snap() {
       return pose.facing();
     }
@@ -55,27 +53,32 @@ public record Trips(Tables tables, Nodes nodes) {
       return terminal.vertices();
     }
 
-    Side sideToward(long node) {
-      return sides.getFirst().to == node ? sides.getFirst() : sides.getLast();
+    boolean isDirected() {
+      return vicinity != null;
     }
 
-    /** The roads between the end and its terminal. */
-    List<Stretch> stretches() {
-      if (stretch != null) {
-        return List.of(stretch);
-      }
-      return snap().isNode()
-          ? List.of(Stretch.of(snap().from()))
-          : sides.stream().map(Side::asStretch).toList();
+    /** Where the index is searched from, or to. */
+    List<Terminal> terminals() {
+      return vicinity == null
+          ? List.of(terminal)
+          : vicinity.gates().stream().map(Vicinity.Gates::terminal).toList();
     }
   }
 
-  /** The cheapest route, with its cost in place of its time. */
-  public Route between(Pose from, Pose to, BiFunction<Terminal, Terminal, Route> search) {
+  /**
+   * The cheapest route, with its cost in place of its time.
+   *
+   * @param searches gives a search for the costs below a bound
+   */
+  public Route between(Pose from, Pose to, LongFunction<Search> searches) {
     Stop start = stop(from, Snap.End.START);
     Stop finish = stop(to, Snap.End.FINISH);
-    return direct(start, finish)
-        .orFaster(extended(start, search.apply(start.terminal, finish.terminal), finish));
+    if (start.isDirected() || finish.isDirected()) {
+      return standing(start, finish)
+          .orFaster(new DirectedTrips(nodes).between(start, finish, searches));
+    }
+    Route found = searches.apply(Times.NEVER).between(start.terminal, finish.terminal);
+    return direct(start, finish).orFaster(extended(start, found, finish));
   }
 
   /**
@@ -88,19 +91,17 @@ public record Trips(Tables tables, Nodes nodes) {
         : extended(null, search.apply(finish.terminal), finish);
   }
 
-  /** The route that passes neither terminal, if there is one. */
-  Route direct(Stop start, Stop finish) {
-    return direct(start, finish, end -> new DirectRoutes(nodes, start, true).to(end));
+  /** A trip that goes nowhere needs no open road. */
+  Route standing(Stop start, Stop finish) {
+    return start.sides().isEmpty() && start.snap().isAt(finish.snap())
+        ? through(0, start.snap().share() <= 0.5 ? start.snap().from() : start.snap().to())
+        : Route.NONE;
   }
 
-  /** The same, given the start's routes for when either end has a direction. */
-  Route direct(Stop start, Stop finish, Function<Stop, Route> directed) {
-    if (start.sides().isEmpty() && start.snap().isAt(finish.snap())) {
-      // A trip that goes nowhere needs no open road.
-      return through(0, start.snap().share() <= 0.5 ? start.snap().from() : start.snap().to());
-    }
-    if (start.stretch != null || finish.stretch != null) {
-      return directed.apply(finish);
+  /** The route between two ends without directions that passes neither terminal, if any. */
+  Route direct(Stop start, Stop finish) {
+    if (start.sides().isEmpty()) {
+      return standing(start, finish);
     }
     Route best = Route.NONE;
     for (Side one : start.sides()) {
@@ -135,9 +136,8 @@ public record Trips(Tables tables, Nodes nodes) {
     if (!pose.facing().isDirected() || plain.sides.isEmpty()) {
       return plain;
     }
-    var ends = new DirectedEnds(nodes);
-    Side side = plain.sides.getFirst();
-    return end == Snap.End.START ? ends.start(pose, side) : ends.finish(pose, side);
+    Vicinity around = new VicinitySearch(nodes, pose, plain.sides.getFirst(), end).run();
+    return new Stop(pose, plain.sides, Terminal.NONE, around);
   }
 
   /** {@code weights} gives an edge's weight by its ends, or -1 if it is not to be used. */
@@ -218,8 +218,8 @@ public record Trips(Tables tables, Nodes nodes) {
     }
     Route route = nodes.isMap() ? new FreeLoops(nodes).droppedFrom(found, finish.terminal) : found;
     long[] path = route.path();
-    long[] before = start == null ? NO_NODES : beyond(start, Snap.End.START, path[0]);
-    long[] after = beyond(finish, Snap.End.FINISH, path[path.length - 1]);
+    long[] before = start == null ? NO_NODES : beyond(start, path[0]);
+    long[] after = beyond(finish, path[path.length - 1]);
     return before.length + after.length == 0
         ? route
         : new Route(
@@ -228,12 +228,7 @@ public record Trips(Tables tables, Nodes nodes) {
             around(verticesOf(before), route.vertices(), verticesOf(after)));
   }
 
-  private static long[] beyond(Stop stop, Snap.End end, long passed) {
-    if (stop.stretch != null) {
-      long[] all = stop.stretch.nodes();
-      int first = end == Snap.End.START ? 0 : 1;
-      return Arrays.copyOfRange(all, first, first + all.length - 1);
-    }
+  private static long[] beyond(Stop stop, long passed) {
     Snap point = stop.snap();
     return point.isNode()
         ? NO_NODES
@@ -244,7 +239,7 @@ public record Trips(Tables tables, Nodes nodes) {
     return Arrays.stream(ids).map(nodes::end).toArray();
   }
 
-  private static long[] around(long[] before, long[] middle, long[] after) {
+  static long[] around(long[] before, long[] middle, long[] after) {
     long[] all = Arrays.copyOf(before, before.length + middle.length + after.length);
     System.arraycopy(middle, 0, all, before.length, middle.length);
     System.arraycopy(after, 0, all, before.length + middle.length, after.length);

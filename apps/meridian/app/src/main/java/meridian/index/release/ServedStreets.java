@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import java.util.BitSet;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import com.carrotsearch.hppc.LongObjectHashMap;
@@ -25,6 +26,7 @@ final class ServedStreets {
     long[] wayIds = ways.stream().mapToLong(way -> way.street().way()).toArray();
     int[] owners = new int[graph.edgeCount()];
     Arrays.fill(owners, StreetMap.NO_WAY);
+    var circles = new BitSet();
     var idsByCell = new LongObjectHashMap<long[]>();
     cells.forEach(cell -> idsByCell.put(cell.cell(), cell.ids()));
     space
@@ -34,6 +36,7 @@ final class ServedStreets {
           long[] ids = idsByCell.get(row.cell());
           for (int node = 0; node < ids.length; node++) {
             var junction = new Junction(row, ids, node);
+            circles.set(graph.vertexOf(ids[node]), junction.isTurningCircle());
             for (int arm = 0; arm < junction.armCount(); arm++) {
               if (junction.leadsOut(arm)) {
                 Street street = junction.street(arm);
@@ -46,7 +49,7 @@ final class ServedStreets {
             }
           }
         });
-    return new StreetMap(ways, owners);
+    return new StreetMap(ways, owners, circles);
   }
 
   private static List<StreetMap.Way> unnamedWays(Space space, Catalog catalog) {

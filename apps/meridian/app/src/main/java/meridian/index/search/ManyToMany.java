@@ -22,7 +22,7 @@ public final class ManyToMany {
    * @param metres their lengths; empty unless they were asked for
    */
   public record Row(long[] costs, double[] metres) {
-    static Row unreached(int size, boolean lengths) {
+    public static Row unreached(int size, boolean lengths) {
       var row = new Row(new long[size], new double[lengths ? size : 0]);
       Arrays.fill(row.costs, Times.NEVER);
       return row;

@@ -38,6 +38,16 @@ public final class Junction {
     return count;
   }
 
+  /** Whether it has more than two neighbours. */
+  public boolean branches() {
+    return count > 2 && neighbours().count() > 2;
+  }
+
+  /** Whether it is a turning circle, a turning loop or a mini-roundabout. */
+  public boolean isTurningCircle() {
+    return count > 0 && is(0, Street.AT_TURNING_CIRCLE);
+  }
+
   /** The arm by which a car leaves for a node, or {@link #NO_ARM} unless that was loaded. */
   public int armTo(long node) {
     return find(node, Streets.OUT);
@@ -108,7 +118,7 @@ public final class Junction {
         sign(way, 1),
         sign(way, 2),
         sign(way, 3),
-        row.traits()[way]);
+        row.traits()[way] & ~Street.AT_TURNING_CIRCLE);
   }
 
   private String sign(int way, int which) {

@@ -59,6 +59,13 @@ public final class StreetView {
     };
   }
 
+  public RoadFilter offMotorways() {
+    return (tail, _, _, to) -> {
+      Junction junction = junctionAt(tail);
+      return junction.street(junction.armAlong(to.id())).kind() != Street.Kind.MOTORWAY;
+    };
+  }
+
   public RoadFilter connectedBothWays() {
     return (tail, head, _, _) ->
         !Copy.has(tables.label(tail), Copy.NO_WAY_IN)

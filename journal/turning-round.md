@@ -1,0 +1,3 @@
+# Turning round
+
+## Cost
