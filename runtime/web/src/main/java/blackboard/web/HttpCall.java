@@ -1,12 +1,12 @@
 package blackboard.web;
 
-import io.netty.handler.codec.http.HttpMethod;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Need;
 import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package blackboard.web;
 
-import java.util.function.BiFunction;
 import blackboard.wire.access.Need;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -203,7 +203,9 @@ public final class Routes {
     }
     if (allowed.isEmpty()) throw HttpError.notFound("nothing is served at " + path);
     String methods = String.join(", ", allowed);
-    return amended(request, new HttpError(405, "wrong_method", path + " takes " + methods + ", not " + method))
+    return amended(
+            request,
+            new HttpError(405, "wrong_method", path + " takes " + methods + ", not " + method))
         .response()
         .with("allow", methods)
         .now();

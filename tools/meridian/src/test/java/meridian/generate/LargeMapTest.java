@@ -1,9 +1,9 @@
 package meridian.generate;
-import blackboard.wire.FormatLevel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -74,7 +74,8 @@ class LargeMapTest {
   }
 
   private static StoredMap store(Path file, int blockSize) {
-    return OpenStreetMap.store(file, blockSize, FormatLevel.NEWEST, new Columns(file.getParent()), _ -> {}, _ -> {});
+    return OpenStreetMap.store(
+        file, blockSize, FormatLevel.NEWEST, new Columns(file.getParent()), _ -> {}, _ -> {});
   }
 
   /** Sorted hashes of what lies ahead of each vertex, whatever numbers copies and networks have. */

@@ -128,7 +128,14 @@ public final class LoadCommand implements Runnable {
             };
         edges =
             file != null
-                ? loader.load(jobs.apply(graphs.parts(file, connected.client().currentMap().join().level(), columns, progress), Optional.empty()))
+                ? loader.load(
+                    jobs.apply(
+                        graphs.parts(
+                            file,
+                            connected.client().currentMap().join().level(),
+                            columns,
+                            progress),
+                        Optional.empty()))
                 : loader.reload(served ->
                     jobs.apply(
                         StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns),

@@ -41,7 +41,10 @@ record CloseSteps(Lookout lookout) {
     if (both.isPresent()) {
       told.removeLast();
       add(told, both.get());
-    } else if (isPlain(last) && onlyGoesOn(last) && !isOnTheSpot(next) && last.metres() < CLOSE_METRES) {
+    } else if (isPlain(last)
+        && onlyGoesOn(last)
+        && !isOnTheSpot(next)
+        && last.metres() < CLOSE_METRES) {
       told.removeLast();
       told.add(told.removeLast().followedBy(last));
       add(told, next);
@@ -78,7 +81,9 @@ record CloseSteps(Lookout lookout) {
             && turn.bendTo(out) < REVERSAL_DEGREES
             && turn.choices().noneMatch(road -> Side.of(turn.angleTo(road)) == side);
     Type type = maneuver.type() == Type.END_OF_ROAD ? Type.END_OF_ROAD : Type.TURN;
-    return isOneTurn && side.isBeyondSlight() ? Optional.of(told(both, type, side, out)) : Optional.empty();
+    return isOneTurn && side.isBeyondSlight()
+        ? Optional.of(told(both, type, side, out))
+        : Optional.empty();
   }
 
   /** A step may turn round by itself: where two carriageways join, or by a gap with their name. */
@@ -107,7 +112,8 @@ record CloseSteps(Lookout lookout) {
   /** A turn that stays on its road is told as such. */
   private static Step told(Step step, Type type, Side side, Road out) {
     boolean stays = step.turns().getFirst().in().street().isSameRoad(out.street());
-    Type named = type == Type.TURN || type == Type.CONTINUE ? (stays ? Type.CONTINUE : Type.TURN) : type;
+    Type named =
+        type == Type.TURN || type == Type.CONTINUE ? (stays ? Type.CONTINUE : Type.TURN) : type;
     return new Step(
         new Maneuver(named, side), out.street(), 0, out.bearing(), step.pieces(), step.turns());
   }

@@ -71,7 +71,8 @@ record Lookout(StreetView streets) {
 
   boolean isOneWay(Road road) {
     Junction junction = streets.junction(road.near());
-    return (junction.armTo(road.far()) == Junction.NO_ARM) != (junction.armFrom(road.far()) == Junction.NO_ARM);
+    return (junction.armTo(road.far()) == Junction.NO_ARM)
+        != (junction.armFrom(road.far()) == Junction.NO_ARM);
   }
 
   /** The roads at the far end of one's first segment, but for the way back. */

@@ -1,9 +1,9 @@
 package meridian.directions;
 
-import java.util.OptionalInt;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.index.Route;

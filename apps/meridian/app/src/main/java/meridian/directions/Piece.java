@@ -1,13 +1,13 @@
 package meridian.directions;
 
-import java.util.stream.IntStream;
-import java.util.OptionalInt;
-import meridian.graph.SplitMap;
-import meridian.index.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import meridian.graph.SplitMap;
 import meridian.graph.Street;
 import meridian.index.RoadIndex;
+import meridian.index.Route;
 import meridian.index.position.Line;
 import meridian.index.position.Located;
 import meridian.index.position.Snap;
@@ -63,12 +63,15 @@ public record Piece(
     long[] ids = route.path();
     // A first segment that is not driven at all has no piece.
     int skipped = pieces.getFirst().from.id() == ids[0] ? 0 : 1;
-    int[] turns = IntStream.range(1, ids.length - 1).filter(i -> ids[i - 1] == ids[i + 1]).toArray();
+    int[] turns =
+        IntStream.range(1, ids.length - 1).filter(i -> ids[i - 1] == ids[i + 1]).toArray();
     for (int turn = 0; left > 0 && turn < turns.length; turn++) {
       int at = turns[turn];
       OptionalInt usual = index.moves().turningPlaces().millis(ids[at - 1], ids[at]);
       long millis =
-          turn == turns.length - 1 ? left : Math.min(left, usual.orElse(SplitMap.GUARDED_TURN_MILLIS));
+          turn == turns.length - 1
+              ? left
+              : Math.min(left, usual.orElse(SplitMap.GUARDED_TURN_MILLIS));
       int before = Math.max(0, at - 1 - skipped);
       pieces.set(before, pieces.get(before).plus(millis));
       left -= millis;

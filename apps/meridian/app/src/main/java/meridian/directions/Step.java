@@ -1,9 +1,9 @@
 package meridian.directions;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.graph.Street;
 import meridian.index.street.StreetView;
 
@@ -35,7 +35,13 @@ public record Step(
         continue;
       }
       var step =
-          new Step(maneuver, street, exit, turns.get(first).out().bearing(), pieces.subList(first, end), turns.subList(first, end));
+          new Step(
+              maneuver,
+              street,
+              exit,
+              turns.get(first).out().bearing(),
+              pieces.subList(first, end),
+              turns.subList(first, end));
       steps.add(step);
       maneuver = next.orElse(maneuver);
       exit = 0;

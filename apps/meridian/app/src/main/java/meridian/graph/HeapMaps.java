@@ -1,10 +1,10 @@
 package meridian.graph;
 
-import java.util.function.IntUnaryOperator;
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 
@@ -58,7 +58,8 @@ public final class HeapMaps {
     }
     int[] owners = byEdge(nodes, stored.owners()::intAt);
     Arrays.setAll(owners, edge -> owners[edge] >= 0 ? ranks[owners[edge]] : ~ranks[~owners[edge]]);
-    return new StreetMap(List.of(ways), owners, renumbered(stored.turningCircles(), nodes.order()::rank));
+    return new StreetMap(
+        List.of(ways), owners, renumbered(stored.turningCircles(), nodes.order()::rank));
   }
 
   private static BitSet renumbered(BitSet nodes, IntUnaryOperator numbers) {
@@ -82,7 +83,7 @@ public final class HeapMaps {
             columns.ints(nodes.edgeCount()),
             new RecordList<>(StoredStreets.Way.class, columns),
             new ReversedLinks(nodes, columns),
- renumbered(streets.turningCircles(), nodes.order()::vertexAt));
+            renumbered(streets.turningCircles(), nodes.order()::vertexAt));
     for (StreetMap.Way way : streets.ways()) {
       stored.streets().add(way.street());
       stored

@@ -1,7 +1,7 @@
 package meridian.graph;
 
-import java.util.BitSet;
 import blackboard.api.Packed;
+import java.util.BitSet;
 import meridian.rules.WayPage;
 
 /**
@@ -14,7 +14,11 @@ import meridian.rules.WayPage;
  * @param turningCircles the nodes that are made for turning round
  */
 public record StoredStreets(
-    RecordList<Street> streets, Column owners, RecordList<Way> ways, Links incoming, BitSet turningCircles) {
+    RecordList<Street> streets,
+    Column owners,
+    RecordList<Way> ways,
+    Links incoming,
+    BitSet turningCircles) {
   /** The fields are as in a {@link WayPage}. */
   public record Way(long id, byte directions, @Packed long[] nodes) {}
 }

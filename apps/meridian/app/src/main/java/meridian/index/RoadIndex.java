@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.graph.Street;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -20,6 +19,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.Networks;
 import meridian.graph.Origin;
+import meridian.graph.Street;
 import meridian.graph.TrafficRow;
 import meridian.index.Route.Detail;
 import meridian.index.isochrone.Isochrones;
@@ -342,8 +342,7 @@ public final class RoadIndex {
   }
 
   private Route best(Pose from, Pose to, Detail detail) {
-    Route cheapest =
-        new Trips(tables, nodes).between(from, to, bound -> search(bound, detail));
+    Route cheapest = new Trips(tables, nodes).between(from, to, bound -> search(bound, detail));
     return zones.answer(
         zones.leavingFreely(from, cheapest), () -> zones.networks(from.place()), to.place());
   }
@@ -645,7 +644,11 @@ public final class RoadIndex {
   }
 
   private TripEnd tripEnd(Snap nearest, SnapQuery onNetwork) {
-    return new TripEnd(new Trips(tables, nodes), nearest, onNetwork.end(), () -> stoppingPlace(onNetwork, onNetwork.radius()));
+    return new TripEnd(
+        new Trips(tables, nodes),
+        nearest,
+        onNetwork.end(),
+        () -> stoppingPlace(onNetwork, onNetwork.radius()));
   }
 
   /** No car stops on a motorway for a place beside it, if another road comes near. */
@@ -653,8 +656,10 @@ public final class RoadIndex {
     Optional<Snap> nearest = first(query);
     return nearest
         .filter(snap -> snap.metres() > ON_MOTORWAY_METRES && !query.filter().isForMovingCar())
-        .filter(snap -> Nodes.hasStreets(catalog) && streets().at(snap).kind() == Street.Kind.MOTORWAY)
-        .flatMap(_ -> first(query.among(streets().offMotorways(), Math.min(radius, OFF_MOTORWAY_METRES))))
+        .filter(
+            snap -> Nodes.hasStreets(catalog) && streets().at(snap).kind() == Street.Kind.MOTORWAY)
+        .flatMap(_ ->
+            first(query.among(streets().offMotorways(), Math.min(radius, OFF_MOTORWAY_METRES))))
         .or(() -> nearest);
   }
 

@@ -39,7 +39,8 @@ final class GuardedJunctions {
   }
 
   private void guardAfter(List<Long> approach) {
-    network.waysOn(approach.getLast())
+    network
+        .waysOn(approach.getLast())
         .filter(exit -> mayDrive(approach, List.of(exit)))
         .forEach(exit -> guardAlong(approach, exit));
   }
@@ -97,7 +98,8 @@ final class GuardedJunctions {
   private boolean mayDrive(List<Long> approach, List<Long> onward) {
     List<Long> all = new ArrayList<>(approach);
     all.addAll(onward);
-    return IntStream.range(0, all.size()).noneMatch(i -> runs.beginsWithBan(all.subList(i, all.size())));
+    return IntStream.range(0, all.size())
+        .noneMatch(i -> runs.beginsWithBan(all.subList(i, all.size())));
   }
 
   private long reverse(long segment) {

@@ -1,8 +1,8 @@
 package meridian.osm;
 
-import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.OptionalDouble;
+import java.util.stream.LongStream;
 import meridian.graph.Column;
 import meridian.graph.Columns;
 import meridian.graph.Earth;
@@ -69,7 +69,13 @@ final class Network {
     }
     first.setLong(count, kept);
     wayIds.discard();
-    streets = new StoredStreets(named, owners, numbered.ways, new ReversedLinks(graph, columns), numbered.turningCircles);
+    streets =
+        new StoredStreets(
+            named,
+            owners,
+            numbered.ways,
+            new ReversedLinks(graph, columns),
+            numbered.turningCircles);
   }
 
   /** Whether a segment is only for local traffic. */
@@ -93,7 +99,8 @@ final class Network {
 
   /** Whether a node is on a main road or a roundabout. */
   boolean isBusy(int node) {
-    return LongStream.concat(LongStream.range(graph.first(node), graph.first(node + 1)), segmentsTo(node))
+    return LongStream.concat(
+            LongStream.range(graph.first(node), graph.first(node + 1)), segmentsTo(node))
         .anyMatch(segment -> (flags.byteAt(segment) & (MAIN | RING)) != 0);
   }
 
@@ -170,7 +177,8 @@ final class Network {
           long step = graph.firstArc().addToLong(from, -1);
           graph.arcs().setLong(step, StoredGraph.arc(to, Math.clamp(millis, 0, Integer.MAX_VALUE)));
           owners.setInt(step, StreetMap.owner(index, forward));
-          flags.setByte(step, traits | (local ? LOCAL : 0) | (direction.verdict().isPublic() ? 0 : PRIVATE));
+          flags.setByte(
+              step, traits | (local ? LOCAL : 0) | (direction.verdict().isPublic() ? 0 : PRIVATE));
         });
   }
 

@@ -152,7 +152,9 @@ final class NumberedRoads {
   /** The other private gates stay barriers. */
   void passGates(BitSet opened) {
     barriers.andNot(opened);
-    privateGates.stream().filter(barriers::get).forEach(gate -> reportBarrier(gate, order.id(gate)));
+    privateGates.stream()
+        .filter(barriers::get)
+        .forEach(gate -> reportBarrier(gate, order.id(gate)));
   }
 
   private void reportBarrier(int vertex, long node) {

@@ -1,9 +1,9 @@
 package meridian.osm;
 
-import java.util.BitSet;
 import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Locale;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
@@ -39,7 +39,8 @@ public final class OpenStreetMap {
 
   /** Reads a map into the heap, and gives a line for each kind of thing that it left out. */
   public static Graph read(Path file, Consumer<String> notes) {
-    return HeapMaps.of(store(file, StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, notes, _ -> {}));
+    return HeapMaps.of(
+        store(file, StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, notes, _ -> {}));
   }
 
   /**
@@ -91,7 +92,8 @@ public final class OpenStreetMap {
       notes.accept("Each node with a negative id -N is vertex %d + N".formatted(RoadNodes.NEW_IDS));
     }
     BitSet guarded = knowsTurningPlaces ? GuardedJunctions.of(network, bans) : new BitSet();
-    StoredSplit split = Splitter.split(network, Turns.of(network, bans, guarded, columns), columns, pace);
+    StoredSplit split =
+        Splitter.split(network, Turns.of(network, bans, guarded, columns), columns, pace);
     network.discard();
     return new StoredMap(graph, split, network.streets);
   }

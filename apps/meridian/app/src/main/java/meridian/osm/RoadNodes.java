@@ -1,12 +1,12 @@
 package meridian.osm;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import meridian.graph.BadInputException;
 import meridian.graph.Column;
 import meridian.graph.Columns;

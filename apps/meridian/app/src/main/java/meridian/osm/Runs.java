@@ -1,10 +1,10 @@
 package meridian.osm;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.graph.Column;
 import meridian.graph.Columns;
 import meridian.graph.Graph;

@@ -1,10 +1,10 @@
 package meridian.osm;
 
-import java.util.stream.Stream;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.graph.Column;
 import meridian.graph.Columns;
 import meridian.graph.SpatialGraph;
@@ -15,7 +15,8 @@ import meridian.graph.SpatialGraph;
  *
  * <p>A car that forgot at once could pass a banned turn, swing round at the next node and take it
  * from the other side. So it remembers its last segment up to the next junction or dead end, and
- * turns round only there, or at a closure. It goes on remembering past the {@link GuardedJunctions}.
+ * turns round only there, or at a closure. It goes on remembering past the {@link
+ * GuardedJunctions}.
  */
 final class Turns {
   private final Network network;
@@ -24,7 +25,9 @@ final class Turns {
   private final BitSet guarded;
   private final States states;
 
-  /** For each state but the starts, the run that it remembers; negative once it has turned round. */
+  /**
+   * For each state but the starts, the run that it remembers; negative once it has turned round.
+   */
   private final Column memories;
 
   private Turns(Network network, Runs runs, BitSet guarded, Columns columns) {
@@ -112,7 +115,9 @@ final class Turns {
     long edge = driven.getLast();
     int head = graph.head(edge);
     boolean couldSwingRound =
-        graph.edge(head, node) >= 0 && (!network.isTurningPlace(head) || guarded.get(head)) && !network.isBarrier(node);
+        graph.edge(head, node) >= 0
+            && (!network.isTurningPlace(head) || guarded.get(head))
+            && !network.isBarrier(node);
     return isMemorable(edge) || couldSwingRound ? state(List.of(edge)) : head;
   }
 

@@ -1,8 +1,8 @@
 package meridian.osm;
 
-import java.util.function.LongPredicate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import meridian.graph.Column;
 import meridian.graph.Columns;
@@ -17,7 +17,8 @@ import meridian.graph.SpatialGraph;
  * it only by a {@link States#CROSSING}, which costs more than any time. That cost adds up along a
  * route, so it stays exact whatever traffic closes or adds (journal/fewest-zones.md).
  *
- * <p>Private roads are zones within that: a car that has come onto one from any other road has crossed it once it takes another again.
+ * <p>Private roads are zones within that: a car that has come onto one from any other road has
+ * crossed it once it takes another again.
  */
 final class ZoneStates {
   /** A network with fewer states may be a driveway or a car park, which a zone's road passes. */

@@ -1,9 +1,9 @@
 package meridian.osrm;
 
-import java.util.Optional;
 import blackboard.web.HttpCall;
 import blackboard.web.Response;
 import java.util.List;
+import java.util.Optional;
 import meridian.index.RoadIndex;
 
 /** Asks for the segments that are nearest to each of some coordinates. */
@@ -25,9 +25,12 @@ public final class NearestQuery implements Query {
     if (request.stops.isEmpty() || number == 0) {
       throw Refusal.INVALID_OPTIONS.because("nearest needs a coordinate, and a number from 1");
     }
-    if (number > MOST_SEGMENTS || request.stops.size() > MOST_STOPS || segmentCount() > MOST_IN_ALL) {
+    if (number > MOST_SEGMENTS
+        || request.stops.size() > MOST_STOPS
+        || segmentCount() > MOST_IN_ALL) {
       throw Refusal.TOO_BIG.because(
-          "nearest takes at most %d coordinates, and gives at most %d segments for each and %d in all".formatted(MOST_STOPS, MOST_SEGMENTS, MOST_IN_ALL));
+          "nearest takes at most %d coordinates, and gives at most %d segments for each and %d in all"
+              .formatted(MOST_STOPS, MOST_SEGMENTS, MOST_IN_ALL));
     }
   }
 
@@ -62,7 +65,8 @@ public final class NearestQuery implements Query {
   private Object group(RoadIndex index, Stop stop) {
     return around(index, stop)
         .<Object>map(found -> found)
-        .orElseGet(() -> new Miss(Refusal.NO_SEGMENT.code, String.valueOf(stop.noRoad().getMessage())));
+        .orElseGet(
+            () -> new Miss(Refusal.NO_SEGMENT.code, String.valueOf(stop.noRoad().getMessage())));
   }
 
   private Optional<List<Waypoint>> around(RoadIndex index, Stop stop) {

@@ -111,7 +111,8 @@ public final class Request {
     String path = pathOf(call);
     String text;
     try {
-      text = URLDecoder.decode(path.substring(path.lastIndexOf('/') + 1).replace("+", "%2B"), UTF_8);
+      text =
+          URLDecoder.decode(path.substring(path.lastIndexOf('/') + 1).replace("+", "%2B"), UTF_8);
     } catch (IllegalArgumentException _) {
       throw Refusal.INVALID_URL.because("the coordinates have a malformed escape");
     }
@@ -181,7 +182,8 @@ public final class Request {
           .toList();
     }
     if (text.length() > LONGEST_POLYLINE) {
-      throw Refusal.TOO_BIG.because("a polyline has at most %d characters".formatted(LONGEST_POLYLINE));
+      throw Refusal.TOO_BIG.because(
+          "a polyline has at most %d characters".formatted(LONGEST_POLYLINE));
     }
     int unit = polyline.group(1).isEmpty() ? Polyline.FIVE_PLACES : Polyline.SIX_PLACES;
     long[] values = Polyline.decode(polyline.group(2), unit);

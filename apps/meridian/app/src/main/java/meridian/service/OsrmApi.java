@@ -1,7 +1,5 @@
 package meridian.service;
 
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -11,6 +9,8 @@ import blackboard.wire.access.Need;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import meridian.osrm.NearestQuery;
 import meridian.osrm.Query;
 import meridian.osrm.Refusal;
@@ -50,7 +50,11 @@ final class OsrmApi {
         call -> answer(call.path("service"), call));
     routes
         .post("/route/v1/{profile}", Need.READ, POSTED, call -> posted("route", call))
-        .post("/{service}/v1/{profile}", Need.READ, POSTED, call -> posted(call.path("service"), call))
+        .post(
+            "/{service}/v1/{profile}",
+            Need.READ,
+            POSTED,
+            call -> posted(call.path("service"), call))
         .amending(OsrmApi::coded);
     for (String service : SERVICES) {
       refuse(

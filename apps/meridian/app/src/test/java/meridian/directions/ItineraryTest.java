@@ -1,14 +1,14 @@
 package meridian.directions;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
@@ -106,7 +106,8 @@ class ItineraryTest {
         for (int next = graph.firstEdge()[node]; next < graph.firstEdge()[node + 1]; next++) {
           long time = times[edge] + graph.weights()[edge];
           if (time < times[next]) {
-            times[next] = Math.min(times[next], time + (isOn(next, edge) ? turningMillis(edge) : 0));
+            times[next] =
+                Math.min(times[next], time + (isOn(next, edge) ? turningMillis(edge) : 0));
           }
         }
       }

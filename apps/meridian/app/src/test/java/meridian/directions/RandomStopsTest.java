@@ -1,6 +1,5 @@
 package meridian.directions;
 
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import meridian.graph.TrafficRow;
 import meridian.index.Interpreter;
@@ -81,10 +81,13 @@ class RandomStopsTest {
   @Test
   void amongMainRoadsRoutesAreStillWalksAndCells() {
     LongFunction<String> classes = way -> way % 3 == 0 ? "road" : "primary";
-    inTowns(0.25, classes, trial -> {
-      trial.checkWalks();
-      trial.checkTable();
-    });
+    inTowns(
+        0.25,
+        classes,
+        trial -> {
+          trial.checkWalks();
+          trial.checkTable();
+        });
   }
 
   private void inTowns(double zones, Consumer<Trial> check) {

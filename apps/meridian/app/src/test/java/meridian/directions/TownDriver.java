@@ -1,11 +1,11 @@
 package meridian.directions;
 
-import java.util.OptionalInt;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -20,7 +20,11 @@ import meridian.osm.RandomTown;
  * @param evadesBans whether a car that has met a ban on its leg turns round at a junction for
  *     nothing, as one without a direction does
  */
-record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean turnsAtClosures, boolean evadesBans) {
+record TownDriver(
+    RandomTown town,
+    Map<List<Long>, Integer> weights,
+    boolean turnsAtClosures,
+    boolean evadesBans) {
   /** The car is at the last of its nodes, and has passed so many stops. */
   private record State(List<Long> past, int passed, boolean hasJustStopped, boolean metBan) {}
 
@@ -60,7 +64,9 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
       if (weights.containsKey(List.of(here, next))
           && town.obeysTags(state.past, next)
           && (!RandomTown.turnsRound(state.past, next)
-              || (!state.hasJustStopped && isTurningPlace(here) && turningMillis(state).isPresent()))) {
+              || (!state.hasJustStopped
+                  && isTurningPlace(here)
+                  && turningMillis(state).isPresent()))) {
         sides.add(List.of(here, next));
       }
     }
@@ -101,7 +107,8 @@ record TownDriver(RandomTown town, Map<List<Long>, Integer> weights, boolean tur
     boolean stopsAtNode = false;
     if (passed < stops.size()) {
       driven = weights.get(side);
-      stopsAtNode = mayStopAtNode && stops.get(passed).isNode() && stops.get(passed).to() == side.getLast();
+      stopsAtNode =
+          mayStopAtNode && stops.get(passed).isNode() && stops.get(passed).to() == side.getLast();
     }
     List<Long> past = town.after(car.state.past, side.getLast());
     boolean metBan =

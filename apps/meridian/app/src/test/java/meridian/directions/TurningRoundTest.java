@@ -1,11 +1,11 @@
 package meridian.directions;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import meridian.graph.Columns;
 import meridian.graph.Graph;

@@ -96,7 +96,8 @@ class PrivateRoadsTest {
     for (long node = 0; node < SIDE * SIDE; node++) {
       map.node(node, node % SIDE + random.nextDouble(0.4), Math.floorDiv(node, SIDE), "");
       for (long other : new long[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
-        String access = List.of("yes", "yes", "destination", "destination", reserved).get(random.nextInt(5));
+        String access =
+            List.of("yes", "yes", "destination", "destination", reserved).get(random.nextInt(5));
         if (other >= 0) {
           map.way(100 * node + other, ROAD + ",access=" + access, node, other);
           touched.addAll(access.equals(reserved) ? List.of(node, other) : List.of());

@@ -1,6 +1,5 @@
 package meridian.osm;
 
-import java.util.function.LongFunction;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import meridian.graph.Graph;
 import meridian.graph.Networks;

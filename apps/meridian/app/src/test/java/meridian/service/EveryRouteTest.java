@@ -119,10 +119,26 @@ class EveryRouteTest {
                 Case.of("GET /v1/reach", 200, "?origin=a", ""),
                 Case.of("GET /v1/isochrone", 200, "?from=3&seconds=86400", ""),
                 Case.of("GET /v1/roads", 200, "?box=-1,-1,1,1", ""),
-                new Case(OSRM_POST, 200, "/table/v1/car", "{\"destinations\":[0],%s}".formatted(posted(5000))),
-                new Case(OSRM_POST, 200, "/nearest/v1/car", "{\"number\":10,%s}".formatted(posted(1000))),
-                new Case(OSRM_POST, 400, "/table/v1/car", "{\"coordinates\":\"polyline(%s)\"}".formatted("AA@@".repeat(500_000))),
-                new Case("POST /route/v1/{profile}", 400, "/route/v1/car", "{%s}".formatted(posted(10_000))),
+                new Case(
+                    OSRM_POST,
+                    200,
+                    "/table/v1/car",
+                    "{\"destinations\":[0],%s}".formatted(posted(5000))),
+                new Case(
+                    OSRM_POST,
+                    200,
+                    "/nearest/v1/car",
+                    "{\"number\":10,%s}".formatted(posted(1000))),
+                new Case(
+                    OSRM_POST,
+                    400,
+                    "/table/v1/car",
+                    "{\"coordinates\":\"polyline(%s)\"}".formatted("AA@@".repeat(500_000))),
+                new Case(
+                    "POST /route/v1/{profile}",
+                    400,
+                    "/route/v1/car",
+                    "{%s}".formatted(posted(10_000))),
                 new Case(OSRM, 200, "/table/v1/driving/" + places + "?destinations=0", ""),
                 new Case(
                     OSRM,

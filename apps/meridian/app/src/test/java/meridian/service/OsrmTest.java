@@ -447,7 +447,8 @@ class OsrmTest {
     assertThat(route.has("geometry")).isFalse();
     assertThat(route.at("/legs/0/geometry"))
         .isEqualTo(route(TRIP + "?overview=full&geometries=geojson").path("geometry"));
-    assertThat(route.at("/legs/1/geometry/coordinates")).hasToString("[[0.002,0.0015],[0.002,0.002]]");
+    assertThat(route.at("/legs/1/geometry/coordinates"))
+        .hasToString("[[0.002,0.0015],[0.002,0.002]]");
   }
 
   @Test

@@ -134,13 +134,19 @@ final class StreetRows {
         outsiders.add(id);
       }
       neighbours.add(indexOfNode.get(id));
-      int way = number(indexOfWay, new Entry(Math.max(owner, ~owner), streets.turningCircles().get(node)));
+      int way =
+          number(
+              indexOfWay, new Entry(Math.max(owner, ~owner), streets.turningCircles().get(node)));
       arms.add(way << Streets.FLAG_BITS | flags | (owner >= 0 ? Streets.FORWARD : 0));
       bearings.add((int) Math.round(order.plane().bearing(node, neighbour)) % 360);
     }
 
     Streets finish(long cell) {
-      List<Street> ways = indexOfWay.keySet().stream().map(way -> streets.streets().get(way.way).with(way.atCircle ? Street.AT_TURNING_CIRCLE : 0)).toList();
+      List<Street> ways =
+          indexOfWay.keySet().stream()
+              .map(way ->
+                  streets.streets().get(way.way).with(way.atCircle ? Street.AT_TURNING_CIRCLE : 0))
+              .toList();
       Map<String, Integer> texts = new LinkedHashMap<>();
       int[] signs =
           ways.stream()

@@ -50,7 +50,9 @@ final class DirectedTrips {
     Route met =
         vicinity(start)
             .meet(vicinity(finish), moves.turningPlaces())
-            .map(meeting -> (withPath ? through(meeting) : new Route(meeting.cost())).withMetres(meeting.metres()))
+            .map(meeting ->
+                (withPath ? through(meeting) : new Route(meeting.cost()))
+                    .withMetres(meeting.metres()))
             .orElse(Route.NONE);
     return alongSegment(start, finish).orFaster(met);
   }

@@ -152,7 +152,10 @@ public final class Moves {
     }
     return turnedSlowly(car, from)
         .flatMap(next -> step(next, from, to))
-        .or(() -> turnedRound(car, from).or(() -> outOfZone(car, from)).flatMap(next -> step(next, from, to)));
+        .or(() ->
+            turnedRound(car, from)
+                .or(() -> outOfZone(car, from))
+                .flatMap(next -> step(next, from, to)));
   }
 
   /** The car after it has turned round, if its copy is charged for that. */
@@ -194,7 +197,8 @@ public final class Moves {
             .or(() -> outOfZone(car, node))
             .map(next -> costTo(next, node, end))
             .orElse(Times.NEVER);
-    least = Math.min(least, turnedSlowly(car, node).map(next -> costTo(next, node, end)).orElse(least));
+    least =
+        Math.min(least, turnedSlowly(car, node).map(next -> costTo(next, node, end)).orElse(least));
     for (int i = 0; i < end.vertices().length; i++) {
       long vertex = end.vertices()[i];
       if (vertex == car.copy

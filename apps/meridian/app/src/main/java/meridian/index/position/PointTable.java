@@ -1,12 +1,12 @@
 package meridian.index.position;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.graph.Networks;
 import meridian.index.Route;
 import meridian.index.Zones;
@@ -50,7 +50,8 @@ public final class PointTable {
         new ManyToMany(
             trips.nodes(), terminals(starts), terminals(finishes), ManyToMany.MATRIX_BYTES);
     directed = new DirectedTrips(trips.nodes());
-    hasDirections = Stream.concat(starts.stream(), finishes.stream()).anyMatch(Trips.Stop::isDirected);
+    hasDirections =
+        Stream.concat(starts.stream(), finishes.stream()).anyMatch(Trips.Stop::isDirected);
     firstRows = firstTerminals(starts);
     firstColumns = firstTerminals(finishes);
     for (int column = 0; column < to.size(); column++) {
@@ -124,7 +125,8 @@ public final class PointTable {
 
   private TripTable.Row ownRow(int number, boolean lengths) {
     Trips.Stop start = starts.get(number);
-    ManyToMany.Row found = hasDirections ? byBestGates(number, lengths) : search.row(number, lengths);
+    ManyToMany.Row found =
+        hasDirections ? byBestGates(number, lengths) : search.row(number, lengths);
     long[] costs = found.costs();
     for (int column : columnsBeside(start)) {
       Trips.Stop finish = finishes.get(column);

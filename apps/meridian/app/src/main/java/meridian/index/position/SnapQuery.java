@@ -37,6 +37,7 @@ public record SnapQuery(
 
   /** The same among some of its roads, within a distance. */
   public SnapQuery among(RoadFilter roads, double metres) {
-    return new SnapQuery(longitude, latitude, end, metres, filter.and(roads), onlyConnected, most, staysOnSegments);
+    return new SnapQuery(
+        longitude, latitude, end, metres, filter.and(roads), onlyConnected, most, staysOnSegments);
   }
 }

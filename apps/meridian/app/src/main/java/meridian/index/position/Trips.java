@@ -1,8 +1,5 @@
 package meridian.index.position;
 
-import meridian.rules.Times;
-import meridian.index.search.Search;
-import java.util.function.LongFunction;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,15 +7,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongFunction;
 import meridian.graph.Copy;
 import meridian.index.Adjacency;
 import meridian.index.Homes;
 import meridian.index.Nodes;
 import meridian.index.Route;
 import meridian.index.Tables;
+import meridian.index.search.Search;
 import meridian.index.search.Terminal;
 import meridian.index.traffic.Segment;
 import meridian.rules.Names;
+import meridian.rules.Times;
 import org.jspecify.annotations.Nullable;
 
 /**

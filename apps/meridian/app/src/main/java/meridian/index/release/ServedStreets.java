@@ -1,11 +1,11 @@
 package meridian.index.release;
 
-import java.util.BitSet;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import meridian.graph.Graph;
