@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import meridian.directions.Maneuver.Side;
-import meridian.directions.Maneuver.Type;
 import meridian.directions.Turn.Road;
 import meridian.graph.Street;
 
@@ -22,8 +21,8 @@ record CloseSteps(Lookout lookout) {
   private static final int REVERSAL_DEGREES = 150;
 
   /** Ramps, roundabouts and ferries keep their own steps. */
-  private static final Set<Type> PLAIN =
-      Set.of(Type.TURN, Type.CONTINUE, Type.END_OF_ROAD, Type.FORK, Type.NEW_NAME);
+  private static final Set<Maneuver.Type> PLAIN =
+      Set.of(Maneuver.Type.TURN, Maneuver.Type.CONTINUE, Maneuver.Type.END_OF_ROAD, Maneuver.Type.FORK, Maneuver.Type.NEW_NAME);
 
   List<Step> merged(List<Step> steps) {
     List<Step> told = new ArrayList<>(steps.size());
@@ -54,7 +53,7 @@ record CloseSteps(Lookout lookout) {
   }
 
   private Optional<Step> combined(Step first, Step second) {
-    if (second.maneuver().type() == Type.NEW_NAME && second.street().isSameRoad(first.street())) {
+    if (second.maneuver().type() == Maneuver.Type.NEW_NAME && second.street().isSameRoad(first.street())) {
       return Optional.of(first.followedBy(second));
     }
     if (!mayTurnRound(first) || !mayTurnRound(second)) {
@@ -64,7 +63,7 @@ record CloseSteps(Lookout lookout) {
     Road out = second.turns().getFirst().out();
     double metres = first.metres();
     if (reverses(turn, out, metres)) {
-      return Optional.of(told(first.followedBy(second), Type.TURN, Side.UTURN, out));
+      return Optional.of(told(first.followedBy(second), Maneuver.Type.TURN, Side.UTURN, out));
     }
     if (metres >= CLOSE_METRES || !isPlain(first) || !isPlain(second) || onlyGoesOn(first)) {
       return Optional.empty();
@@ -80,7 +79,7 @@ record CloseSteps(Lookout lookout) {
             && second.maneuver().side().hand() == side.hand()
             && turn.bendTo(out) < REVERSAL_DEGREES
             && turn.choices().noneMatch(road -> Side.of(turn.angleTo(road)) == side);
-    Type type = maneuver.type() == Type.END_OF_ROAD ? Type.END_OF_ROAD : Type.TURN;
+    Maneuver.Type type = maneuver.type() == Maneuver.Type.END_OF_ROAD ? Maneuver.Type.END_OF_ROAD : Maneuver.Type.TURN;
     return isOneTurn && side.isBeyondSlight()
         ? Optional.of(told(both, type, side, out))
         : Optional.empty();
@@ -93,7 +92,7 @@ record CloseSteps(Lookout lookout) {
     for (int i = 0; mayTurnRound(step) && i < step.pieces().size() && metres < MEDIAN_METRES; i++) {
       Road out = step.turns().get(i).out();
       if (out.street().isSameRoad(turn.in().street()) && reverses(turn, out, metres)) {
-        return told(step, Type.TURN, Side.UTURN, out);
+        return told(step, Maneuver.Type.TURN, Side.UTURN, out);
       }
       metres += step.pieces().get(i).metres();
     }
@@ -110,10 +109,10 @@ record CloseSteps(Lookout lookout) {
   }
 
   /** A turn that stays on its road is told as such. */
-  private static Step told(Step step, Type type, Side side, Road out) {
+  private static Step told(Step step, Maneuver.Type type, Side side, Road out) {
     boolean stays = step.turns().getFirst().in().street().isSameRoad(out.street());
-    Type named =
-        type == Type.TURN || type == Type.CONTINUE ? (stays ? Type.CONTINUE : Type.TURN) : type;
+    Maneuver.Type named =
+        type == Maneuver.Type.TURN || type == Maneuver.Type.CONTINUE ? (stays ? Maneuver.Type.CONTINUE : Maneuver.Type.TURN) : type;
     return new Step(
         new Maneuver(named, side), out.street(), 0, out.bearing(), step.pieces(), step.turns());
   }
@@ -124,8 +123,8 @@ record CloseSteps(Lookout lookout) {
 
   /** A trunk road's gap may be drawn as a slip road. */
   private static boolean mayTurnRound(Step step) {
-    Type type = step.maneuver().type();
-    return isPlain(step) || ((type == Type.OFF_RAMP || type == Type.MERGE) && !isOnTheSpot(step));
+    Maneuver.Type type = step.maneuver().type();
+    return isPlain(step) || ((type == Maneuver.Type.OFF_RAMP || type == Maneuver.Type.MERGE) && !isOnTheSpot(step));
   }
 
   private static boolean isOnTheSpot(Step step) {
@@ -134,7 +133,7 @@ record CloseSteps(Lookout lookout) {
 
   private static boolean onlyGoesOn(Step step) {
     Maneuver maneuver = step.maneuver();
-    return maneuver.type() == Type.NEW_NAME
-        || (maneuver.side() == Side.STRAIGHT && maneuver.type() != Type.FORK);
+    return maneuver.type() == Maneuver.Type.NEW_NAME
+        || (maneuver.side() == Side.STRAIGHT && maneuver.type() != Maneuver.Type.FORK);
   }
 }
