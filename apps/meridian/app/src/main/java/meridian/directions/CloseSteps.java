@@ -22,7 +22,12 @@ record CloseSteps(Lookout lookout) {
 
   /** Ramps, roundabouts and ferries keep their own steps. */
   private static final Set<Maneuver.Type> PLAIN =
-      Set.of(Maneuver.Type.TURN, Maneuver.Type.CONTINUE, Maneuver.Type.END_OF_ROAD, Maneuver.Type.FORK, Maneuver.Type.NEW_NAME);
+      Set.of(
+          Maneuver.Type.TURN,
+          Maneuver.Type.CONTINUE,
+          Maneuver.Type.END_OF_ROAD,
+          Maneuver.Type.FORK,
+          Maneuver.Type.NEW_NAME);
 
   List<Step> merged(List<Step> steps) {
     List<Step> told = new ArrayList<>(steps.size());
@@ -53,7 +58,8 @@ record CloseSteps(Lookout lookout) {
   }
 
   private Optional<Step> combined(Step first, Step second) {
-    if (second.maneuver().type() == Maneuver.Type.NEW_NAME && second.street().isSameRoad(first.street())) {
+    if (second.maneuver().type() == Maneuver.Type.NEW_NAME
+        && second.street().isSameRoad(first.street())) {
       return Optional.of(first.followedBy(second));
     }
     if (!mayTurnRound(first) || !mayTurnRound(second)) {
@@ -79,7 +85,10 @@ record CloseSteps(Lookout lookout) {
             && second.maneuver().side().hand() == side.hand()
             && turn.bendTo(out) < REVERSAL_DEGREES
             && turn.choices().noneMatch(road -> Side.of(turn.angleTo(road)) == side);
-    Maneuver.Type type = maneuver.type() == Maneuver.Type.END_OF_ROAD ? Maneuver.Type.END_OF_ROAD : Maneuver.Type.TURN;
+    Maneuver.Type type =
+        maneuver.type() == Maneuver.Type.END_OF_ROAD
+            ? Maneuver.Type.END_OF_ROAD
+            : Maneuver.Type.TURN;
     return isOneTurn && side.isBeyondSlight()
         ? Optional.of(told(both, type, side, out))
         : Optional.empty();
@@ -112,7 +121,9 @@ record CloseSteps(Lookout lookout) {
   private static Step told(Step step, Maneuver.Type type, Side side, Road out) {
     boolean stays = step.turns().getFirst().in().street().isSameRoad(out.street());
     Maneuver.Type named =
-        type == Maneuver.Type.TURN || type == Maneuver.Type.CONTINUE ? (stays ? Maneuver.Type.CONTINUE : Maneuver.Type.TURN) : type;
+        type == Maneuver.Type.TURN || type == Maneuver.Type.CONTINUE
+            ? (stays ? Maneuver.Type.CONTINUE : Maneuver.Type.TURN)
+            : type;
     return new Step(
         new Maneuver(named, side), out.street(), 0, out.bearing(), step.pieces(), step.turns());
   }
@@ -124,7 +135,8 @@ record CloseSteps(Lookout lookout) {
   /** A trunk road's gap may be drawn as a slip road. */
   private static boolean mayTurnRound(Step step) {
     Maneuver.Type type = step.maneuver().type();
-    return isPlain(step) || ((type == Maneuver.Type.OFF_RAMP || type == Maneuver.Type.MERGE) && !isOnTheSpot(step));
+    return isPlain(step)
+        || ((type == Maneuver.Type.OFF_RAMP || type == Maneuver.Type.MERGE) && !isOnTheSpot(step));
   }
 
   private static boolean isOnTheSpot(Step step) {
