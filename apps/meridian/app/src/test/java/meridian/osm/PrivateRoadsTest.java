@@ -94,7 +94,7 @@ class PrivateRoadsTest {
     var random = new SplittableRandom(seed);
     var map = new MapText();
     for (long node = 0; node < SIDE * SIDE; node++) {
-      map.node(node, node % SIDE + random.nextDouble(0.4), Math.floorDiv(node, SIDE), "");
+      map.node(node, node % SIDE + random.nextDouble(0.4), (double) Math.floorDiv(node, SIDE), "");
       for (long other : new long[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
         String access =
             List.of("yes", "yes", "destination", "destination", reserved).get(random.nextInt(5));
