@@ -33,6 +33,7 @@ paths:
         - { $ref: "#/components/parameters/replicas" }
         - { $ref: "#/components/parameters/traced" }
         - { $ref: "#/components/parameters/source" }
+        - { $ref: "#/components/parameters/keep_fields" }
       requestBody: { required: true, content: { application/octet-stream: {} } }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Space" } } } }
@@ -52,6 +53,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/revision" }
         - { $ref: "#/components/parameters/hide_tuples" }
+        - { $ref: "#/components/parameters/keep_fields" }
         - { $ref: "#/components/parameters/idempotency_key" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Space" } } } }
@@ -458,6 +460,7 @@ components:
     traced: { name: traced, in: query, schema: { type: boolean, default: false } }
     source: { name: source, in: query, schema: { type: string, examples: [Bank.java] } }
     revision: { name: revision, in: query, schema: { type: integer, minimum: 1 } }
+    keep_fields: { name: keep_fields, in: query, description: Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value., schema: { type: boolean } }
     hide_tuples: { name: hide_tuples, in: query, description: Go back even if that hides the tuples of types that the earlier program lacks., schema: { type: boolean } }
   responses:
     Error:

@@ -23,6 +23,8 @@ The generated test broke it in one seed of 1,500, with a row that was counted up
 The rule that stayed is shorter and stricter: a row may not get a value that another seen row has in that field, if their unknown data differs. A transfer whose numbers coincide is parked for nothing.
 A copy in which every value is computed anew still passes for an update, and `RolledBackTasksTest` keeps a case that shows it. Only parking all tasks that see two rows would end that. A rolled-back merge has the same limit.
 
+[0.7.0 asks instead](bugs/rollback-guesses-copy.md), and that rule is gone.
+
 ## The test
 
 `RolledBackTasksTest` gives items a stamp, rolls back, and runs a rule that moves, wraps, copies and counts them as a seed chooses. Each stamp must stay with its owner, and no task may be parked in a space without stamps.

@@ -6,4 +6,4 @@
 - **Fix.** At level 6, a keyed rollback also leaves a note in its space (`RollbackNote`). A repeat that finds it gets the space's present revision, since the restored space has no older history.
 - **Cost.** A keyed rollback waits up to 3 s more if that partition is down, and then goes without a note. In a restored or recreated space it needs that partition.
 - **Test.** `UpgradesTest.aRollbacksKeyOutlivesARestore`.
-- **Open.** A backup that falls between the rollback and its note lacks the note: `UpgradesTest.knownIssue…`.
+- **Later.** A backup that fell between the rollback and its note lacked the note, until [one came first](rollback-noted-too-late.md).

@@ -29,7 +29,8 @@ class Bookings(SpaceLoad):
         places = [{"room": next(self.ids), "day": DAY} for _ in TRIGGERS]
         bookings = [place | {"nights": 1, "deposit": random.randint(1, 999)} for place in places]
         self.write("booking.write", "Booking", bookings)
-        self.caller.keyed("booking.rollback", "POST", f"{self.space}/rollback", timeout=60)
+        path = f"{self.space}/rollback?keep_fields=true"
+        self.caller.keyed("booking.rollback", "POST", path, timeout=60)
         for place, (kind, fields) in zip(places, TRIGGERS):
             self.write(f"booking.{kind.lower()}", kind, [place | fields])
         self.settle("booking.await")

@@ -1,6 +1,5 @@
 package blackboard.program;
 
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,19 +52,10 @@ public final class LackedParts {
     return nested.stream().anyMatch(it -> it.field == field && added.hasDataAt(it.place, stored));
   }
 
-  /** The data that {@link #hasDataIn} looks for, or nothing if all of it is defaults. */
-  public List<ByteBuffer> dataIn(int field, byte[] stored) {
-    if (!hasDataIn(field, stored)) return List.of();
-    return nested.stream()
-        .filter(it -> it.field == field)
-        .map(it -> ByteBuffer.wrap(added.field(it.place, stored)))
-        .toList();
-  }
-
   /** The records of a stored tuple that may have data which the program lacks. */
   public Set<String> recordsWithData(byte[] stored) {
     var records = new HashSet<>(nestedRecordsWithData(stored));
-    if (ownData(stored).hasRemaining()) records.add(name);
+    if (hasOwnData(stored)) records.add(name);
     return records;
   }
 
@@ -78,12 +68,8 @@ public final class LackedParts {
     return records;
   }
 
-  /** What the program lacks of a tuple's own record. Defaults at the end count as nothing. */
-  public ByteBuffer ownData(byte[] stored) {
-    byte[] data =
-        own.stream().map(it -> added.field(it, stored)).reduce(new byte[0], AddedFields::join);
-    int end = data.length;
-    while (end > 0 && data[end - 1] == 0) end--;
-    return ByteBuffer.wrap(data, 0, end);
+  /** Whether a stored tuple's own record has data that the program lacks. */
+  public boolean hasOwnData(byte[] stored) {
+    return own.stream().anyMatch(place -> added.hasDataAt(place, stored));
   }
 }

@@ -3,6 +3,7 @@ package blackboard.program;
 import blackboard.program.error.ProgramException;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.SpaceSpec;
@@ -19,10 +20,16 @@ import java.util.stream.IntStream;
  *
  * @param types indexed by id
  * @param sharesInPlace those of tiers that no key's place depends on, or none
+ * @param parksMixing whether the program can {@linkplain Mixing mix} records, and was deployed
+ *     without anybody's word that each keeps its own newer fields
  */
-public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPlace) {
+public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPlace, @Since(7) boolean parksMixing) {
   /** Earlier releases stored only the first two fields. */
   private static final Codec<Object> STORED = Codec.ofTuple(Layout.class, false, 2);
+
+  public Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPlace) {
+    this(inRuns, types, sharesInPlace, false);
+  }
 
   /**
    * One bag or table.
@@ -245,7 +252,7 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
         all.add(type);
       }
     }
-    return new Layout(inRuns, List.copyOf(all), sharesInPlace);
+    return new Layout(inRuns, List.copyOf(all), sharesInPlace, parksMixing);
   }
 
   /** A revision whose layout is {@link #including} that of another. */
@@ -283,7 +290,11 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
 
   /** For another count of partitions, among which tiers in place would hold other keys. */
   public Layout withoutTiersInPlace() {
-    return new Layout(inRuns, types, List.of());
+    return new Layout(inRuns, types, List.of(), parksMixing);
+  }
+
+  public Layout parkingMixing(boolean parks) {
+    return new Layout(inRuns, types, sharesInPlace, parks);
   }
 
   /** A space whose layout makes no sense loads no program, and must not stop its nodes. */

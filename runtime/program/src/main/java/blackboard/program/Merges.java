@@ -1,15 +1,10 @@
 package blackboard.program;
 
-import blackboard.program.RecordParts.Part;
 import blackboard.wire.codec.Codec;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Applies a bag's merge to two encoded tuples, with care for the fields that were added. */
 public final class Merges {
@@ -65,10 +60,8 @@ public final class Merges {
       throw new IllegalStateException(UNCLEAR);
     }
     byte[] unknown = unmerged(added, type, bytes, waiting, arrived);
-    if (type.wouldLoseData(arrived)) {
-      requireSuccessor(type, result, arrived, waiting);
-    } else if (type.wouldLoseData(waiting) && result != stored) {
-      requireSuccessor(type, result, waiting, arrived);
+    if (schema.layout().parksMixing() && result != stored && mayMix(type, waiting, arrived)) {
+      throw Mixing.unasked();
     }
     return outcome.of(
         type, result, AddedFields.join(added.trimmed(bytes, waiting, arrived, asRead), unknown));
@@ -88,24 +81,10 @@ public final class Merges {
     return kept.length > 0 ? kept : brought;
   }
 
-  /**
-   * Throws unless a rolled-back merge's result may get the unknown data of one side, its owner. The
-   * result must have taken no value from the other side, which might then be the winner.
-   */
-  private static void requireSuccessor(TupleType type, Object result, byte[] owner, byte[] other) {
-    Set<String> withData = Objects.requireNonNull(type.lackedParts()).recordsWithData(owner);
-    List<Part> merged = RecordParts.fieldsOf(result);
-    List<Part> owners = RecordParts.fieldsOf(type.codec().decode(owner));
-    List<Part> others = RecordParts.fieldsOf(type.codec().decode(other));
-    IntPredicate isOthers = i -> merged.get(i).isLike(others.get(i));
-    IntPredicate mayBeCopy = i -> !RecordParts.recordsIn(merged.get(i).value(), withData).isEmpty();
-    if (IntStream.range(0, merged.size()).allMatch(isOthers)
-        || IntStream.range(0, merged.size())
-            .filter(i -> !merged.get(i).isLike(owners.get(i)))
-            .anyMatch(isOthers.or(mayBeCopy))) {
-      throw new IllegalStateException(
-          "the merge mixes two tuples, of which one has fields that this program does not know;"
-              + " retry once it does");
-    }
+  private static boolean mayMix(TupleType type, byte[] waiting, byte[] arrived) {
+    LackedParts lacked = type.lackedParts();
+    return lacked != null
+        && Stream.of(waiting, arrived)
+            .anyMatch(tuple -> Mixing.mergeMixes(type, lacked.recordsWithData(tuple)));
   }
 }

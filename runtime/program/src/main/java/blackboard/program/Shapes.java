@@ -163,6 +163,10 @@ final class Shapes {
     return classesIn(type).stream().anyMatch(Class::isRecord);
   }
 
+  static boolean holdsRecordNamed(Type type, String name) {
+    return classesIn(type).stream().anyMatch(it -> it.isRecord() && it.getSimpleName().equals(name));
+  }
+
   /** A name that a description gives both to a type that it spells out and to a plain one. */
   static Optional<String> shadowedName(Type type) {
     Set<Class<?>> parts = classesIn(type);

@@ -54,7 +54,7 @@ class RolledBackValuesTest {
   }
 
   private static Schema define(Class<? extends Record> record, Layout before) {
-    return Schema.of(rules -> rules.bag(record, rules.hashed(Long.class), _ -> 0L), before);
+    return Schema.of(rules -> rules.bag(record, rules.hashed(Long.class), _ -> 0L).merge((one, _) -> one), before);
   }
 
   private static final Cart SHIRTS =
@@ -104,7 +104,7 @@ class RolledBackValuesTest {
   }
 
   @Test
-  void aMergeGivesNoSellerTheAccountOfAnother() {
+  void unaskedAMergeGivesNoSellerTheAccountOfAnother() {
     var offers = Rollback.of(Old.Offer.class, Offer.class);
     BinaryOperator<Object> undercut =
         (a, b) -> {
@@ -114,13 +114,18 @@ class RolledBackValuesTest {
     byte[] ann = offers.wide().encode(new Offer("Ann", 50, "Ann's"));
     byte[] dearer = offers.narrow().encode(new Old.Offer("Bob", 60));
     byte[] cheaper = offers.narrow().encode(new Old.Offer("Bob", 40));
+    Schema unasked = define(Old.Offer.class, offers.later.layout().parkingMixing(true));
+
+    assertThat(Mixing.typesAtRisk(unasked)).containsExactly(0);
     assertThat(offers.wide().decode(fold(offers.earlier, undercut, ann, dearer)))
         .isEqualTo(offers.wide().decode(fold(offers.earlier, undercut, dearer, ann)))
         .isEqualTo(new Offer("Ann", 49, "Ann's"));
-    assertThatThrownBy(() -> fold(offers.earlier, undercut, ann, cheaper))
-        .hasMessageContaining("mixes two tuples");
-    assertThatThrownBy(() -> fold(offers.earlier, undercut, cheaper, ann))
-        .hasMessageContaining("mixes two tuples");
+    assertThatThrownBy(() -> fold(unasked, undercut, ann, cheaper))
+        .hasMessageContaining("--keep-fields");
+    assertThatThrownBy(() -> fold(unasked, undercut, cheaper, ann))
+        .hasMessageContaining("--keep-fields");
+    assertThat(offers.narrow().decode(fold(unasked, undercut, dearer, cheaper)))
+        .isEqualTo(new Old.Offer("Bob", 39));
   }
 
   private static byte[] fold(

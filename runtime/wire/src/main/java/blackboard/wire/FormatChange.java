@@ -16,6 +16,10 @@ public enum FormatChange {
   CALLS_FOR_WRITERS(7),
   /** Every drop marks a space's tokens, and a backup names its cluster. */
   TOKENS_OF_DROPS(7),
+  /** A program that was rolled back unasked parks the tasks that could mix newer fields up. */
+  UNASKED_ROLLBACKS(7),
+  /** A keyed rollback is noted in its space before it is made. */
+  ROLLBACK_INTENTS(7),
   /** A program may refuse clients' writes of some tuples. */
   REFUSED_WRITES(7),
   /** A retried tuple has a mark, of which its task can learn. */

@@ -14,10 +14,12 @@ import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.RevisionWait;
 import blackboard.program.Layout;
+import blackboard.program.Mixing;
 import blackboard.program.ProgramChange;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
+import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -42,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a space another program, unless that would look for a stored tuple at another key or row,
- * or would hide one against the caller's {@link Terms}.
+ * or would hide one, or could misplace its newer fields, against the caller's {@link Terms}.
  *
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
@@ -58,18 +61,23 @@ public final class Deployer {
    *
    * @param token one under which the control group remembers the change
    * @param mayHideTuples whether the program may leave out a type that has tuples
+   * @param keepsFields whether each place keeps its newer fields where the program can {@linkplain
+   *     Mixing mix} records
    * @param isGivenUp once it says so, the program stays as it is, and only a hold is still ended
    */
-  public record Terms(OptionalLong token, boolean mayHideTuples, BooleanSupplier isGivenUp) {
+  public record Terms(
+      OptionalLong token, boolean mayHideTuples, boolean keepsFields, BooleanSupplier isGivenUp) {
     /** Whoever deploys a program has chosen its types. */
-    public static final Terms OF_DEPLOY = new Terms(OptionalLong.empty(), true);
+    public static Terms ofDeploy(boolean keepsFields) {
+      return new Terms(OptionalLong.empty(), true, keepsFields);
+    }
 
-    public Terms(OptionalLong token, boolean mayHideTuples) {
-      this(token, mayHideTuples, () -> false);
+    public Terms(OptionalLong token, boolean mayHideTuples, boolean keepsFields) {
+      this(token, mayHideTuples, keepsFields, () -> false);
     }
 
     public Terms until(BooleanSupplier hasGivenUp) {
-      return new Terms(token, mayHideTuples, hasGivenUp);
+      return new Terms(token, mayHideTuples, keepsFields, hasGivenUp);
     }
   }
 
@@ -93,6 +101,10 @@ public final class Deployer {
   private final @Nullable Schema present;
   private final ProgramChange change;
   private final List<Integer> doubted;
+
+  /** The types in which data that the program lacks stops the deploy. */
+  private final List<Integer> atRisk;
+
   private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
   private final MergeRoom mergeRoom = new MergeRoom();
 
@@ -120,10 +132,11 @@ public final class Deployer {
     this.present = present;
     change = new ProgramChange(Layout.decode(old.layout()), present, next);
     List<Integer> mustBeEmpty = terms.mayHideTuples ? List.of() : change.hiddenTypes();
+    atRisk = terms.keepsFields ? List.of() : Mixing.typesAtRisk(next);
     doubted =
         nameOf(jar).equals(old.program())
             ? List.of()
-            : Stream.concat(change.doubtedTypes().stream(), mustBeEmpty.stream()).toList();
+            : Stream.of(change.doubtedTypes(), mustBeEmpty, atRisk).flatMap(List::stream).distinct().toList();
   }
 
   /**
@@ -133,7 +146,7 @@ public final class Deployer {
    */
   public static CompletableFuture<SpaceSpec> to(
       ClientContext client, SpaceSpec old, byte[] jar, Schema next) {
-    return to(client, old, jar, next, Terms.OF_DEPLOY);
+    return to(client, old, jar, next, Terms.ofDeploy(false));
   }
 
   public static CompletableFuture<SpaceSpec> to(
@@ -305,7 +318,7 @@ public final class Deployer {
                             earlier,
                             schema,
                             present,
-                            Terms.OF_DEPLOY.until(terms.isGivenUp()))
+                            Terms.ofDeploy(false).until(terms.isGivenUp()))
                         .commit(old)))
         .thenCompose(back -> {
           hasGoneBack = true;
@@ -422,7 +435,7 @@ public final class Deployer {
   }
 
   private CompletableFuture<SpaceSpec> commit(SpaceSpec from) {
-    byte[] layout = next.layout().encode();
+    byte[] layout = next.layout().parkingMixing(parksMixing()).encode();
     return client
         .change(
             token ->
@@ -432,11 +445,18 @@ public final class Deployer {
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
+  /** No tuple has newer data now, but a client with the newer record can still write some. */
+  private boolean parksMixing() {
+    boolean wasAllowed = nameOf(jar).equals(old.program()) && !next.layout().parksMixing();
+    return !atRisk.isEmpty() && !wasAllowed && client.level().has(FormatChange.UNASKED_ROLLBACKS);
+  }
+
   private void judge(int partition, List<Content> contents) {
     for (Content content : contents) {
       if (content instanceof Content.WaitingRemoval) continue;
       TupleType type = next.type(content.type());
       if (type == null) throw wouldHide(content);
+      if (atRisk.contains(type.id())) judgeMixing(content, type);
       if (change.regroups(type.id())) judgeRegrouping(content, type);
       if (change.regroups(type.id())
           && type.merge() != null
@@ -475,8 +495,25 @@ public final class Deployer {
         Reason.INVALID,
         ("the earlier program lacks %s, and would hide tuples such as %s. Convert them back or take"
                 + " them first, or insist with --hide-tuples (hide_tuples=true over HTTP,"
-                + " rollbackHidingTuples in Java)")
+                + " HIDE_TUPLES in Java)")
             .formatted(String.join(", ", names), type.describe(content.bytes())));
+  }
+
+  private void judgeMixing(Content content, TupleType type) {
+    Set<String> records = Objects.requireNonNull(type.lackedParts()).recordsWithData(content.bytes());
+    List<String> mixers = records.isEmpty() ? List.of() : Mixing.mixersOf(next, type, records);
+    if (mixers.isEmpty()) return;
+    TupleType before = change.presentType(type.id());
+    throw new Refused(
+        Reason.INVALID,
+        ("this program lacks fields that have data, as in %s, and %s can see two such records. Each"
+                + " row or place in a list would keep its own such fields, which is right for an"
+                + " update, but wrong for a copy or a swap. Pause any rule that copies or swaps, and"
+                + " go ahead with --keep-fields (keep_fields=true over HTTP, KEEP_FIELDS or"
+                + " keepingFields in Java)")
+            .formatted(
+                (before == null ? type : before).describe(content.bytes()),
+                String.join(" and ", mixers)));
   }
 
   private void judgeRegrouping(Content content, TupleType type) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Items gain a stamp, and the program is rolled back. No stamp may vanish or change its owner. */
+/** Items gain a stamp, and the program is rolled back. No stamp may change its owner, unless
+ * the operator has said that each place keeps its own. */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class RolledBackTasksTest implements Post, Audience {
   private static final int SEEDS = 1500;
@@ -51,11 +53,11 @@ class RolledBackTasksTest implements Post, Audience {
   private record Outcome(boolean isParked, List<Item> items) {}
 
   private record History(Schema later, Schema rolledBack, Schema last) {
-    static History of(Program earlier, boolean itemsAreRows) {
+    static History of(Program earlier, boolean itemsAreRows, boolean keepsFields) {
       Schema later = Schema.of(stamping(itemsAreRows, false), Schema.of(earlier, null).layout());
       return new History(
           later,
-          Schema.of(earlier, later.layout()),
+          Schema.of(earlier, later.layout().parkingMixing(!keepsFields)),
           Schema.of(stamping(itemsAreRows, true), later.layout()));
     }
   }
@@ -65,16 +67,28 @@ class RolledBackTasksTest implements Post, Audience {
 
   @ParameterizedTest
   @EnumSource
-  void everyStampStaysWithItsOwner(Shuffling.Loose loose) {
+  void unaskedEveryStampStaysWithItsOwner(Shuffling.Loose loose) {
+    assertThat(countFiredWithStamps(loose, false)).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withKeptFieldsEveryStampStaysWithItsOwnerOrItsRow(Shuffling.Loose loose) {
+    assertThat(countFiredWithStamps(loose, true)).isGreaterThan(SEEDS / 10);
+  }
+
+  private int countFiredWithStamps(Shuffling.Loose loose, boolean keepsFields) {
     boolean itemsAreRows = loose == Shuffling.Loose.ROWS;
-    var history = History.of(new Shuffling(loose), itemsAreRows);
+    var history = History.of(new Shuffling(loose), itemsAreRows, keepsFields);
     int fired = 0;
     var wrongSeeds = new ArrayList<Integer>();
     for (int seed = 0; seed < SEEDS; seed++) {
       Map<String, Long> stamps = new HashMap<>();
       List<Record> tuples = tuples(seed, itemsAreRows, stamps);
       Outcome outcome = run(history, tuples);
-      if (outcome.items.stream().anyMatch(it -> it.stamp != stamps.get(it.owner))) {
+      Function<Item, String> heir =
+          it -> keepsFields && itemsAreRows && it.row < Shuffling.ROWS ? "owner " + it.row : it.owner;
+      if (outcome.items.stream().anyMatch(it -> it.stamp != stamps.get(heir.apply(it)))) {
         wrongSeeds.add(seed);
       }
       if (stamps.values().stream().allMatch(stamp -> stamp == 0)) {
@@ -84,12 +98,12 @@ class RolledBackTasksTest implements Post, Audience {
       }
     }
     assertThat(wrongSeeds).as("%d seeds that misplace a stamp", wrongSeeds.size()).isEmpty();
-    assertThat(fired).isGreaterThan(SEEDS / 10);
+    return fired;
   }
 
   @Test
   void rowsAreUpdatedTogetherWhereTheyAre() {
-    Outcome outcome = change(items -> items.forEach(it -> items.put(it.counted())));
+    Outcome outcome = change(true, items -> items.forEach(it -> items.put(it.counted())));
     assertThat(outcome.items)
         .containsExactly(new Item(0, "Ann", 101, 7), new Item(1, "Bob", 51, 8));
   }
@@ -97,7 +111,7 @@ class RolledBackTasksTest implements Post, Audience {
   @Test
   void aRowThatIsRemovedAndPutBackKeepsItsStamp() {
     Outcome outcome =
-        change(items -> {
+        change(true, items -> {
           Shuffling.Item ann = items.find(0).orElseThrow();
           items.remove(0);
           items.put(ann);
@@ -105,20 +119,28 @@ class RolledBackTasksTest implements Post, Audience {
     assertThat(outcome).isEqualTo(new Outcome(false, List.of(ANN, BOB)));
   }
 
-  /** A known issue: this should be parked, but it looks like an update of Bob's row. */
+  /** A known issue: this is sound, but the new item could be a copy. */
   @Test
-  void aCopyWithEveryValueChangedStillGetsTheStampOfTheRowThatItReplaces() {
+  void anUnrelatedItemIsStillParkedAfterALookAtAStampedOne() {
     Outcome outcome =
-        change(items -> {
+        change(true, items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
+    assertThat(outcome.isParked).isTrue();
+  }
+
+  @Test
+  void aCopyWithEveryValueChangedIsParkedOrElseKeepsTheStampOfItsRow() {
+    Consumer<Rows<Shuffling.Item>> copy =
+        items -> {
           Shuffling.Item ann = items.find(0).orElseThrow();
           items.put(new Shuffling.Item(1, "Dr " + ann.owner(), ann.count() + 1));
-        });
-    assertThat(outcome.items).containsExactly(ANN, new Item(1, "Dr Ann", 101, BOB.stamp));
+        };
+    assertThat(change(false, copy)).isEqualTo(new Outcome(true, List.of(ANN, BOB)));
+    assertThat(change(true, copy).items).containsExactly(ANN, new Item(1, "Dr Ann", 101, BOB.stamp));
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 8, true", "7, 0, true", "0, 7, true", "7, 7, false"})
-  void aSwapOfItemsThatLookAlikeIsParkedIfTheirStampsDiffer(long one, long other, boolean parks) {
+  @CsvSource({"7, 8, true", "7, 0, true", "0, 7, true", "0, 0, false"})
+  void aSwapOfItemsThatLookAlikeIsParkedIfOneHasAStamp(long one, long other, boolean parks) {
     Program program =
         rules -> {
           var keys = rules.hashed(Long.class);
@@ -138,7 +160,7 @@ class RolledBackTasksTest implements Post, Audience {
             new Shelf(1, 0, Optional.of(new Item(0, "Ann", 1, other))),
             new Box(0, List.of()));
 
-    assertThat(run(History.of(program, false), tuples).isParked).isEqualTo(parks);
+    assertThat(run(History.of(program, false, false), tuples).isParked).isEqualTo(parks);
   }
 
   @Test
@@ -155,12 +177,11 @@ class RolledBackTasksTest implements Post, Audience {
     List<Record> tuples =
         List.of(new Shelf(0, 0, Optional.of(ANN)), new Box(0, List.of(new Item(0, "Ann", 100, 0))));
 
-    assertThat(run(History.of(program, false), tuples).isParked).isTrue();
+    assertThat(run(History.of(program, false, false), tuples).isParked).isTrue();
   }
 
-  /** A known issue: this should be parked, but the list looks unchanged. */
   @Test
-  void lookAlikesThatChangePlacesInOneListStillLeaveTheirStampsBehind() {
+  void lookAlikesThatChangePlacesInOneListAreParkedOrElseLeaveTheirStamps() {
     Program program =
         rules -> {
           var boxes = rules.bag(Shuffling.Box.class, rules.hashed(Long.class), _ -> 0L);
@@ -171,11 +192,13 @@ class RolledBackTasksTest implements Post, Audience {
         };
     List<Item> items = List.of(ANN, new Item(0, "Ann", 100, 8));
 
-    assertThat(run(History.of(program, false), List.of(new Box(0, items))))
+    assertThat(run(History.of(program, false, false), List.of(new Box(0, items))))
+        .isEqualTo(new Outcome(true, items));
+    assertThat(run(History.of(program, false, true), List.of(new Box(0, items))))
         .isEqualTo(new Outcome(false, items));
   }
 
-  private Outcome change(Consumer<Rows<Shuffling.Item>> body) {
+  private Outcome change(boolean keepsFields, Consumer<Rows<Shuffling.Item>> body) {
     Program program =
         rules -> {
           var keys = rules.hashed(Long.class);
@@ -184,7 +207,7 @@ class RolledBackTasksTest implements Post, Audience {
               .with(rules.table(Shuffling.Item.class, keys, _ -> 0L, Shuffling.Item::row).rows())
               .fire((_, items, _) -> body.accept(items));
         };
-    return run(History.of(program, true), List.of(ANN, BOB, new Box(0, List.of())));
+    return run(History.of(program, true, keepsFields), List.of(ANN, BOB, new Box(0, List.of())));
   }
 
   /** From none of their items to all have a stamp. The trigger comes last. */

@@ -213,13 +213,13 @@ public final class NodeHttp implements AutoCloseable {
         .put(
             SPACE,
             Need.ADMIN,
-            RouteInput.parameters("partitions", "replicas", "traced", "source").andBody(),
+            RouteInput.parameters("partitions", "replicas", "traced", "source", "keep_fields").andBody(),
             admin::deploy)
         .delete(SPACE, Need.ADMIN, admin::drop)
         .post(
             SPACE + "/rollback",
             Need.ADMIN,
-            RouteInput.parameters("revision", "hide_tuples"),
+            RouteInput.parameters("revision", "hide_tuples", "keep_fields"),
             admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", Need.ADMIN, call -> admin.pause(call, true))
         .post(SPACE + "/rules/{rule}/resume", Need.ADMIN, call -> admin.pause(call, false))

@@ -2,6 +2,7 @@ package blackboard.node.http;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.RollbackOption;
 import blackboard.client.SpaceInfo;
 import blackboard.node.data.Documents;
 import blackboard.program.ProgramJar;
@@ -63,7 +64,7 @@ record SpaceAdmin(
         call.number("replicas", ClusterMap.USUAL_REPLICAS, ClusterMap.MOST_REPLICAS).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    var options = new Deployment(partitions, call.flag("traced"), replicas);
+    var options = new Deployment(partitions, call.flag("traced"), replicas, call.flag("keep_fields"));
     return CompletableFuture.supplyAsync(() -> jar(call), mayBlock)
         .thenCompose(jar -> revise(call, as -> as.deploy(call.path("space"), jar, options)));
   }
@@ -99,9 +100,9 @@ record SpaceAdmin(
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    boolean hides = call.flag("hide_tuples");
+    var options = RollbackOption.chosen(call.flag("hide_tuples"), call.flag("keep_fields"));
     return revise(
-        call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey(), hides));
+        call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey(), options));
   }
 
   CompletableFuture<Response> pause(HttpCall call, boolean paused) {

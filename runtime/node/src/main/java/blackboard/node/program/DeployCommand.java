@@ -43,6 +43,12 @@ public final class DeployCommand implements Runnable {
       description = "For a new space: record each task's inputs and outputs.")
   private boolean traced;
 
+  @Option(
+      names = "--keep-fields",
+      description =
+          "Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value.")
+  private boolean keepsFields;
+
   @Parameters(paramLabel = "PROGRAM", description = "A .java file or a jar.")
   private Path program = Path.of("");
 
@@ -58,7 +64,7 @@ public final class DeployCommand implements Runnable {
               new Deployment(
                   count,
                   traced,
-                  replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas)));
+                  replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas), keepsFields));
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());

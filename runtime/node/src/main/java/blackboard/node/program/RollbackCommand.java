@@ -2,6 +2,7 @@ package blackboard.node.program;
 
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
+import blackboard.client.RollbackOption;
 import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
@@ -34,6 +35,12 @@ public final class RollbackCommand implements Runnable {
           "Go back even if that hides the tuples of types that the earlier program lacks.")
   private boolean hidesTuples;
 
+  @Option(
+      names = "--keep-fields",
+      description =
+          "Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value.")
+  private boolean keepsFields;
+
   @Override
   public void run() {
     try (Blackboard connection = cluster.connect()) {
@@ -42,7 +49,7 @@ public final class RollbackCommand implements Runnable {
               space.name(),
               revision == null ? OptionalInt.empty() : OptionalInt.of(revision),
               Optional.empty(),
-              hidesTuples);
+              RollbackOption.chosen(hidesTuples, keepsFields));
       System.out.printf(
           "%s runs the earlier program as revision %d%n", space.name(), spec.revision());
       try {

@@ -1,149 +1,136 @@
 package blackboard.node.verbs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
+import blackboard.client.RollbackOption;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
-import blackboard.node.data.TupleJson;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The values that a write gives, and those that it leaves out, must pass the constructor. */
+/** A rollback to rules that see two records of which they lack a field. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class KeptFieldsTest {
-  @AutoClose private static final Embedded embedded = Embedded.start();
+  @AutoClose static final Embedded embedded = Embedded.start();
 
-  public static class Old implements Program {
-    record Limit(long id) {}
+  private static final Account ANN = new Account(1, 100, "Ann");
+  private static final Account BO = new Account(2, 70, "Bo");
 
-    record Latest(long id) {}
+  record Account(long id, long balance, String owner) {}
 
-    record Tick(long id) {}
+  record Pay(long from, long to, long sum) {}
+
+  static class Owned implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules.table(Account.class, ids, Account::id);
+      rules.bag(Pay.class, ids, Pay::from);
+    }
+  }
+
+  static class Transfers implements Program {
+    record Account(long id, long balance) {}
 
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
-      rules.table(Old.Limit.class, ids, Old.Limit::id);
-      rules.bag(Old.Latest.class, ids, Old.Latest::id).merge((_, next) -> next);
+      var accounts = rules.table(Account.class, ids, Account::id);
+      rules
+          .rule("pay", rules.bag(Pay.class, ids, Pay::from))
+          .with(accounts.existing(Pay::from))
+          .with(accounts.existing(Pay::to))
+          .fire((pay, from, to, _) -> {
+            from.set(new Account(pay.from, from.get().balance - pay.sum));
+            to.set(new Account(pay.to, to.get().balance + pay.sum));
+          });
     }
   }
 
-  public static class Grown implements Program {
-    record Limit(long id, long low, long high, long used) {
-      Limit {
-        if (low > high || used > high) throw new IllegalArgumentException("high is too low");
-      }
-    }
-
-    record Latest(long id, long low, long high) {
-      Latest {
-        if (low > high) throw new IllegalArgumentException("high is too low");
-      }
-    }
-
+  static class Deposits implements Program {
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
-      rules.table(Grown.Limit.class, ids, Grown.Limit::id);
-      rules.bag(Grown.Latest.class, ids, Grown.Latest::id).merge((_, next) -> next);
-      rules.rule("tick", rules.bag(Old.Tick.class, ids, Old.Tick::id)).fire((_, _) -> {});
+      rules
+          .rule("deposit", rules.bag(Pay.class, ids, Pay::from))
+          .with(rules.table(Transfers.Account.class, ids, Transfers.Account::id).existing(Pay::to))
+          .fire((pay, to, _) -> to.set(new Transfers.Account(pay.to, to.get().balance + pay.sum)));
     }
   }
 
-  public static class OldInRuns extends Old {
-    @Override
-    public void define(Rules rules) {
-      rules.inRuns();
-      super.define(rules);
-    }
+  private final Blackboard cluster = embedded.client();
+
+  private static Space upgradedFrom(Program earlier) {
+    return embedded.deploy(embedded.deploy(earlier).spec().name(), new Owned(), Deployment.DEFAULT);
   }
 
-  public static class GrownInRuns extends Grown {
-    @Override
-    public void define(Rules rules) {
-      rules.inRuns();
-      super.define(rules);
-    }
+  /** It leaves one account with the balance that the other had. */
+  private static void pay(Space space) {
+    space.write(new Pay(1, 2, 30));
+    space.await(Duration.ofMinutes(1));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWriteThatWouldMakeARowUnreadableIsRefused(boolean inRuns) {
-    Space space = grown(inRuns);
-    space.write(new Grown.Limit(1, 10, 20, 12));
-    finish(space);
-    for (String json :
-        new String[] {
-          "[{'id': 1, 'high': 5, 'used': 0}]",
-          "[{'id': 1, 'low': 0, 'high': 11}]",
-          "[{'id': 2, 'low': 3, 'high': 4, 'used': 0}, {'id': 2, 'high': 2}]"
-        }) {
-      assertThatThrownBy(() -> write(space, "Limit", json))
-          .hasMessageContainingAll("give those fields too", "high is too low");
-    }
-    write(space, "Limit", "[{'id': 1, 'high': 15}]");
-    finish(space);
-
-    assertThat(space.readAll(Match.of(Grown.Limit.class)))
-        .containsExactly(new Grown.Limit(1, 10, 15, 12));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 20_000})
-  void theWritesThatWaitForARunCount(int others) {
-    Space space = grown(true);
-    space.write(new Grown.Limit(1, 10, 20, 0), new Grown.Limit(2, 10, 20, 0));
-    finish(space);
-    String name = space.spec().name();
-    embedded.client().pauseRule(name, "tick", true);
-    space.write(new Old.Tick(1));
-    assertThat(space.await(Duration.ofMillis(300)).finished()).isFalse();
-
-    space.write(new Grown.Limit(3, 10, 20, 0));
-    assertThatThrownBy(() -> write(space, "Limit", "[{'id': 3, 'high': 5}]"))
-        .hasMessageContaining("high is too low");
-    space.remove(Match.of(Grown.Limit.class).at(3L));
-    space.write(Collections.nCopies(others, new Grown.Limit(1, 10, 20, 0)));
-    space.write(new Grown.Limit(1, 1, 20, 0));
-    space.remove(Match.of(Grown.Limit.class).at(2L));
-    write(space, "Limit", "[{'id': 1, 'high': 5}, {'id': 2, 'high': 5}]");
-    embedded.client().pauseRule(name, "tick", false);
-    finish(space);
-
-    assertThat(space.readAll(Match.of(Grown.Limit.class)))
-        .containsExactlyInAnyOrder(new Grown.Limit(1, 1, 5, 0), new Grown.Limit(2, 0, 5, 0));
+  private void assertAccounts(Space space, long ann, long bo) {
+    Space owned = embedded.deploy(space.spec().name(), new Owned(), Deployment.DEFAULT);
+    assertThat(owned.scan(Match.of(Account.class)))
+        .containsExactlyInAnyOrder(new Account(1, ann, "Ann"), new Account(2, bo, "Bo"));
   }
 
   @Test
-  void anArrivalThatWouldMakeAMergedTupleUnreadableIsParked() {
-    Space space = grown(false);
-    space.write(new Grown.Latest(1, 10, 20));
-    write(space, "Latest", "[{'id': 1, 'high': 5}]");
-    finish(space);
+  void itAsksAndThenEachRowKeepsItsOwn() {
+    Space space = upgradedFrom(new Transfers());
+    String name = space.spec().name();
+    space.write(ANN, BO);
 
-    assertThat(space.readAll(Match.of(Grown.Latest.class))).contains(new Grown.Latest(1, 10, 20));
-    assertThat(space.parked(1).total()).isOne();
+    assertThatThrownBy(() -> cluster.rollback(name, OptionalInt.empty()))
+        .isInstanceOf(Refused.class)
+        .hasMessageContainingAll("owner=", "the rule 'pay'", "--keep-fields");
+    assertThatThrownBy(() -> embedded.deploy(name, new Transfers(), Deployment.DEFAULT))
+        .hasMessageContaining("--keep-fields");
+    cluster.rollback(name, OptionalInt.empty(), RollbackOption.KEEP_FIELDS);
+    embedded.deploy(name, new Transfers(), Deployment.DEFAULT);
+    pay(space);
+
+    assertAccounts(space, 70, 100);
   }
 
-  private static Space grown(boolean inRuns) {
-    String name = embedded.deploy(inRuns ? new OldInRuns() : new Old()).spec().name();
-    return embedded.deploy(name, inRuns ? new GrownInRuns() : new Grown(), Deployment.DEFAULT);
+  @Test
+  void itDoesNotAskAboutRulesThatSeeOneRecord() {
+    Space space = upgradedFrom(new Deposits());
+    space.write(ANN, BO);
+
+    cluster.rollback(space.spec().name(), OptionalInt.empty());
+    pay(space);
+
+    assertAccounts(space, 100, 100);
   }
 
-  private static void write(Space space, String type, String json) {
-    space.write(new TupleJson(space.async()).tuples(type, json.replace('\'', '"').getBytes(UTF_8)));
-  }
+  @Test
+  void dataThatComesAfterAnUnaskedRollbackParksTheTaskUntilSomebodyAnswers() {
+    Space space = upgradedFrom(new Transfers());
+    String name = space.spec().name();
+    space.write(new Account(1, 100, ""));
+    cluster.rollback(name, OptionalInt.empty());
 
-  private static void finish(Space space) {
-    assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
+    space.write(ANN, BO);
+    pay(space);
+    embedded.deploy(name, new Transfers(), Deployment.DEFAULT);
+    space.retryAll();
+    space.await(Duration.ofMinutes(1));
+    assertThat(space.parked(1).toString()).contains("--keep-fields");
+
+    embedded.deploy(name, new Transfers(), Deployment.DEFAULT.keepingFields());
+    space.retryAll();
+    space.await(Duration.ofMinutes(1));
+    assertAccounts(space, 70, 100);
   }
 }

@@ -115,7 +115,7 @@ class NestedFieldsTest {
   private final String name = oldClient.spec().name();
 
   private Space deploy(Program program) {
-    embedded.deploy(name, program, Deployment.DEFAULT);
+    embedded.deploy(name, program, Deployment.DEFAULT.keepingFields());
     return embedded.client().space(name);
   }
 

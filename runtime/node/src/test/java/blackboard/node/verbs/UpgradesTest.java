@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,11 +90,11 @@ class UpgradesTest {
     SpaceInfo good = deploy("", "User::mail");
     SpaceInfo bad = deploy("static final int BAD = 1;", "User::mail");
     Optional<String> key = Optional.of("undo");
-    SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key, false);
+    SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key, List.of());
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), key, false).revision())
+    assertThat(cluster.rollback("users", OptionalInt.empty(), key, List.of()).revision())
         .isEqualTo(first.revision());
-    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key, false))
+    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key, List.of()))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
   }
@@ -104,7 +105,7 @@ class UpgradesTest {
     deploy("", "User::mail");
     int partitions =
         deploy("static final int BAD = 1;", "User::mail").partitions() + addedPartitions;
-    cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false);
+    cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of());
     var backup = new ByteArrayOutputStream();
     Backup.save(cluster.client(), "users", backup).join();
     cluster.drop("users");
@@ -112,15 +113,14 @@ class UpgradesTest {
     Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.of(partitions)).join();
     SpaceInfo mended = deploy("static final int MENDED = 1;", "User::mail");
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false).program())
+    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
         .isEqualTo(mended.program());
-    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), false).program())
+    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), List.of()).program())
         .isNotEqualTo(mended.program());
   }
 
-  /** Expected to fail: the space gets its note of a rollback only as the call ends. */
   @Test
-  void knownIssueABackupLacksTheKeyOfARollbackThatHasNotEnded() throws Exception {
+  void aBackupHasTheKeyOfARollbackThatHasNotEnded() throws Exception {
     SpaceInfo good = deploy("", "User::mail");
     deploy("static final int BAD = 1;", "User::mail");
     Space users = cluster.space("users");
@@ -132,7 +132,7 @@ class UpgradesTest {
     try (var caller = Executors.newSingleThreadExecutor()) {
       var first =
           caller.submit(
-              () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false));
+              () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()));
       while (!cluster.find("users").orElseThrow().program().equals(good.program())) {
         Thread.sleep(10);
       }
@@ -144,17 +144,43 @@ class UpgradesTest {
     cluster.drop("users");
     var file = new ByteArrayInputStream(backup.toByteArray());
     Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.empty()).join();
-    deploy("static final int MENDED = 1;", "User::mail");
+    SpaceInfo mended = deploy("static final int MENDED = 1;", "User::mail");
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false).program())
-        .isEqualTo(good.program());
+    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
+        .isEqualTo(mended.program());
+  }
+
+  @Test
+  void aRollbackThatWasOnlyBegunCanBeRepeatedUntilItsSpaceIsRestored() throws IOException {
+    SpaceInfo good = deploy("", "User::mail");
+    deploy("", "u -> u.mail().strip()");
+    cluster.space("users").write(new User(" ann", 1));
+    Supplier<SpaceInfo> undo = () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of());
+    assertThatThrownBy(undo::get).hasMessageContaining("would get another key");
+    var backup = new ByteArrayOutputStream();
+    Backup.save(cluster.client(), "users", backup).join();
+    cluster.drop("users");
+    var file = new ByteArrayInputStream(backup.toByteArray());
+    Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.empty()).join();
+    deploy("static final int MENDED = 1;", "u -> u.mail().strip()");
+
+    assertThatThrownBy(undo::get).hasMessageContaining("without the program that this rollback");
+
+    cluster.space("users").take(Match.of(User.class));
+    deploy("", "User::mail");
+    deploy("", "u -> u.mail().strip()");
+    cluster.space("users").write(new User(" ann", 1));
+    Supplier<SpaceInfo> again = () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("again"), List.of());
+    assertThatThrownBy(again::get).hasMessageContaining("would get another key");
+    cluster.space("users").take(Match.of(User.class));
+    assertThat(again.get().program()).isEqualTo(good.program());
   }
 
   @Test
   void aRollbacksKeyOutlivesTheRestoreOfAFirstSnapshot() throws IOException {
     deploy("", "User::mail");
     deploy("static final int BAD = 1;", "User::mail");
-    cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false);
+    cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of());
     var backup = new ByteArrayOutputStream();
     Backup.save(cluster.client(), "users", backup).join();
     try (Embedded other = Embedded.start()) {
@@ -164,7 +190,7 @@ class UpgradesTest {
       byte[] jar = jar("static final int MENDED = 1;", "User::mail", "");
       SpaceInfo mended = copy.deploy("users", jar, Deployment.DEFAULT);
 
-      assertThat(copy.rollback("users", OptionalInt.empty(), Optional.of("undo"), false).program())
+      assertThat(copy.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
           .isEqualTo(mended.program());
     }
   }

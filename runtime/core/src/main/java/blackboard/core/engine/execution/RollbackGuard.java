@@ -1,7 +1,6 @@
 package blackboard.core.engine.execution;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
 
 import blackboard.core.engine.execution.SeenTuples.Tuple;
 import blackboard.core.engine.execution.Successions.Created;
@@ -9,17 +8,16 @@ import blackboard.core.engine.execution.Successions.Successor;
 import blackboard.core.engine.tuples.TypePlan;
 import blackboard.program.AddedFields;
 import blackboard.program.LackedParts;
+import blackboard.program.Mixing;
 import blackboard.program.RecordParts;
 import blackboard.program.RecordParts.Part;
+import blackboard.program.RuleDef;
 import blackboard.program.TupleType;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,24 +32,11 @@ import java.util.stream.Stream;
  *       successor}, or a record in a field that the successor leaves as it was. The data goes
  *       along.
  * </ul>
+ *
+ * <p>A successor may still be a copy of another record. Nothing here guesses whether it is: the
+ * deploy has asked, or else such tasks are parked. See {@link Mixing}.
  */
 final class RollbackGuard {
-  /** A record as far as the program knows it. */
-  private record Looks(Class<?> record, ByteBuffer content) {
-    static Looks of(Record record) {
-      return new Looks(record.getClass(), new Part(record.getClass(), record).content());
-    }
-  }
-
-  private record FieldValue(int field, ByteBuffer content) {
-    static Set<FieldValue> allOf(TupleType type, byte[] tuple) {
-      List<Part> fields = RecordParts.fieldsOf(type.codec().decode(tuple));
-      return IntStream.range(0, fields.size())
-          .mapToObj(i -> new FieldValue(i, fields.get(i).content()))
-          .collect(toCollection(HashSet::new));
-    }
-  }
-
   private final SeenTuples seen;
   private final Successions task;
 
@@ -63,9 +48,6 @@ final class RollbackGuard {
 
   /** The names of the records that the task must not make anew. */
   private final Set<String> barred = new HashSet<>();
-
-  /** The records in the fields that look unchanged. */
-  private final Set<Looks> kept = new HashSet<>();
 
   private RollbackGuard(SeenTuples seen, Successions task, Set<String> lackedRecords) {
     this.seen = seen;
@@ -87,7 +69,11 @@ final class RollbackGuard {
     SeenTuples seen = Objects.requireNonNull(attempt.seen);
     attempt.binding.read().forEach(it -> seen.add(it.placeIn(plan.schema), it.parcel().bytes()));
     var task = new Successions(attempt, plan.schema, trigger);
-    new RollbackGuard(seen, task, plan.lackedRecords).check();
+    var guard = new RollbackGuard(seen, task, plan.lackedRecords);
+    guard.check();
+    if (plan.schema.layout().parksMixing() && guard.mayHaveMixed(attempt.task.rule)) {
+      throw Mixing.unasked();
+    }
     task.successors.forEach(RollbackGuard::carry);
   }
 
@@ -107,9 +93,16 @@ final class RollbackGuard {
     task.successors.stream()
         .collect(groupingBy(it -> it.type().id()))
         .forEach((_, ofType) -> checkSuccessors(ofType.getFirst().type(), ofType));
-    if (kept.isEmpty()) return;
-    checkLookAlikes();
-    checkLookAlikesAgree();
+  }
+
+  private boolean mayHaveMixed(RuleDef rule) {
+    var records = new HashSet<>(withData);
+    for (Successor successor : task.successors) {
+      // A task can replace a row without a look at it.
+      LackedParts lacked = successor.type().lackedParts();
+      if (lacked != null) records.addAll(lacked.recordsWithData(successor.predecessor()));
+    }
+    return !task.successors.isEmpty() && Mixing.mixes(rule, records);
   }
 
   private void checkCreated(Created created) {
@@ -132,12 +125,8 @@ final class RollbackGuard {
     List<Part> before = RecordParts.fieldsOf(type.codec().decode(successor.predecessor()));
     List<Part> after = RecordParts.fieldsOf(type.codec().decode(successor.parcel().bytes()));
     for (int i = 0; i < after.size(); i++) {
-      if (!type.holdsRecord(i)) continue;
-      Object value = after.get(i).value();
-      if (after.get(i).isLike(before.get(i))) {
-        RecordParts.recordsIn(value, withData).forEach(it -> kept.add(Looks.of(it)));
-      } else {
-        requireNoneBarred(value, type);
+      if (type.holdsRecord(i) && !after.get(i).isLike(before.get(i))) {
+        requireNoneBarred(after.get(i).value(), type);
       }
     }
   }
@@ -145,12 +134,12 @@ final class RollbackGuard {
   private void requireNoneBarred(Object value, TupleType written) {
     List<Record> found = RecordParts.recordsIn(value, barred);
     if (!found.isEmpty())
-      throw passesOn(found.getFirst().getClass().getSimpleName(), "to", written);
+      throw passesOn(found.getFirst().getClass().getSimpleName(), written);
   }
 
   /** Throws if one of a type's successors may really be another tuple than the one it follows. */
   private void checkSuccessors(TupleType type, List<Successor> successors) {
-    if (nestedWithData.contains(type.name())) throw passesOn(type.name(), "to", type);
+    if (nestedWithData.contains(type.name())) throw passesOn(type.name(), type);
     boolean isUnclear =
         type.isBag()
             ? withData.contains(type.name()) && sawAnother(type)
@@ -172,69 +161,7 @@ final class RollbackGuard {
                 .filter(it -> it.getKey().type() == table)
                 .map(Map.Entry::getValue),
             rows.stream().map(Successor::predecessor));
-    return (endsAny(table)
-            && removedOrReplaced.map(lacked::ownData).anyMatch(ByteBuffer::hasRemaining))
-        || takesValueOfAnother(table, lacked, rows);
-  }
-
-  /**
-   * Whether a row gets a value that another has, whose unknown data differs. That is the one sign
-   * by which a copy, a swap or a shift of rows can be told from an update of each where it is.
-   */
-  private boolean takesValueOfAnother(TupleType table, LackedParts lacked, List<Successor> rows) {
-    Map<FieldValue, Set<ByteBuffer>> dataOfGainers = new HashMap<>();
-    for (Successor row : rows) {
-      Set<FieldValue> gained = FieldValue.allOf(table, row.parcel().bytes());
-      gained.removeAll(FieldValue.allOf(table, row.predecessor()));
-      ByteBuffer data = lacked.ownData(row.predecessor());
-      gained.forEach(it -> dataOfGainers.computeIfAbsent(it, _ -> new HashSet<>()).add(data));
-    }
-    return seen.ofType(table)
-        .anyMatch(other ->
-            FieldValue.allOf(table, other).stream()
-                .flatMap(it -> dataOfGainers.getOrDefault(it, Set.of()).stream())
-                .anyMatch(data -> !data.equals(lacked.ownData(other))));
-  }
-
-  /** A field may look unchanged, yet have got a record that differs only in its unknown data. */
-  private void checkLookAlikes() {
-    seen.all()
-        .filter(it -> it.hasUnknownData() && !task.succeeded.contains(it.place()))
-        .forEach(tuple -> {
-          LackedParts lacked = Objects.requireNonNull(tuple.type().lackedParts());
-          for (Record record : tuple.recordsNamed(lacked.recordsWithData(tuple.bytes()))) {
-            if (kept.contains(Looks.of(record))) {
-              throw passesOn(record.getClass().getSimpleName(), "from", tuple.type());
-            }
-          }
-        });
-  }
-
-  /** Nor may it have come from another successor, or from a field without unknown data. */
-  private void checkLookAlikesAgree() {
-    Map<Looks, List<Object>> origins = new HashMap<>();
-    seen.all()
-        .forEach(tuple -> {
-          LackedParts lacked = tuple.type().lackedParts();
-          List<Part> fields = RecordParts.fieldsOf(tuple.type().codec().decode(tuple.bytes()));
-          for (int i = 0; i < fields.size(); i++) {
-            if (!tuple.type().holdsRecord(i)) continue;
-            List<ByteBuffer> data = lacked == null ? List.of() : lacked.dataIn(i, tuple.bytes());
-            List<Record> records = RecordParts.recordsIn(fields.get(i).value(), withData);
-            // Data is stored for a whole field, so it compares only between the same records.
-            List<Object> origin =
-                data.isEmpty()
-                    ? List.of()
-                    : List.of(records.stream().map(Looks::of).toList(), data);
-            for (Record record : records) {
-              Looks looks = Looks.of(record);
-              if (kept.contains(looks)
-                  && !origins.computeIfAbsent(looks, _ -> origin).equals(origin)) {
-                throw passesOn(record.getClass().getSimpleName(), "from", tuple.type());
-              }
-            }
-          }
-        });
+    return endsAny(table) && removedOrReplaced.anyMatch(lacked::hasOwnData);
   }
 
   private boolean endsAny(TupleType type) {
@@ -248,10 +175,10 @@ final class RollbackGuard {
             .formatted(type.name()));
   }
 
-  private static IllegalStateException passesOn(String record, String direction, TupleType type) {
+  private static IllegalStateException passesOn(String record, TupleType type) {
     return new IllegalStateException(
-        ("it may pass a record %s %s %s without fields that this program does not know; retry once"
+        ("it may pass a record %s to %s without fields that this program does not know; retry once"
                 + " it does")
-            .formatted(record, direction, type.name()));
+            .formatted(record, type.name()));
   }
 }

@@ -52,8 +52,4 @@ final class SeenTuples {
         .flatMap(it ->
             Stream.ofNullable(it.getValue().get()).map(bytes -> new Tuple(it.getKey(), bytes)));
   }
-
-  Stream<byte[]> ofType(TupleType type) {
-    return all().filter(it -> it.type() == type).map(Tuple::bytes);
-  }
 }

@@ -5,17 +5,14 @@ import static java.util.stream.Collectors.groupingBy;
 import blackboard.core.engine.execution.SeenTuples.Place;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.ParcelView;
-import blackboard.program.LackedParts;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +28,6 @@ final class Successions {
 
   final List<Created> created = new ArrayList<>();
   final List<Successor> successors = new ArrayList<>();
-  final Set<Place> succeeded = new HashSet<>();
 
   /** The tuples that the task consumes or removes without a successor. */
   final Map<Place, byte[]> ended = new LinkedHashMap<>();
@@ -70,11 +66,6 @@ final class Successions {
   private void addRow(Attempt attempt, TableAccess table, long row, @Nullable ParcelView parcel) {
     var place = new Place(table.type, table.high, table.low, row);
     byte[] stored = table.storedBytes(row);
-    // A record that replaces an unread one must not inherit its data for merely looking like it.
-    LackedParts lacked = table.type.lackedParts();
-    if (stored != null && lacked != null && !lacked.nestedRecordsWithData(stored).isEmpty()) {
-      Objects.requireNonNull(attempt.seen).add(place, stored);
-    }
     // After a removal, a different row may be meant as a fresh start as well as a change.
     if (stored != null
         && parcel != null
@@ -91,7 +82,6 @@ final class Successions {
   }
 
   private void succeed(Place place, byte[] predecessor, ParcelView parcel) {
-    succeeded.add(place);
     successors.add(new Successor(place.type(), parcel, predecessor));
   }
 }
