@@ -116,7 +116,8 @@ public final class Declarations implements Rules {
         throw new ProgramException(typeLines.get(type) + ": " + e.getMessage(), e);
       }
     }
-    return new Layout(inRuns, List.copyOf(all), keptSharesInPlace(), previous != null && previous.parksMixing());
+    return new Layout(
+        inRuns, List.copyOf(all), keptSharesInPlace(), previous != null && previous.parksMixing());
   }
 
   /** Under a program that declares none, the tiers stay and every run is joint. */

@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
  * @param parksMixing whether the program can {@linkplain Mixing mix} records, and was deployed
  *     without anybody's word that each keeps its own newer fields
  */
-public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPlace, @Since(7) boolean parksMixing) {
+public record Layout(
+    boolean inRuns, List<Type> types, List<Integer> sharesInPlace, @Since(7) boolean parksMixing) {
   /** Earlier releases stored only the first two fields. */
   private static final Codec<Object> STORED = Codec.ofTuple(Layout.class, false, 2);
 

@@ -60,7 +60,8 @@ public final class Mixing {
             case ROWS -> input.type().hasRows() ? MANY * each : each;
             case GATHER, ALL -> MANY * each;
           };
-      replaces |= each > 0 && input.kind() != InputDef.Kind.READ && input.kind() != InputDef.Kind.ALL;
+      replaces |=
+          each > 0 && input.kind() != InputDef.Kind.READ && input.kind() != InputDef.Kind.ALL;
     }
     return replaces && seen >= MANY;
   }

@@ -164,7 +164,8 @@ final class Shapes {
   }
 
   static boolean holdsRecordNamed(Type type, String name) {
-    return classesIn(type).stream().anyMatch(it -> it.isRecord() && it.getSimpleName().equals(name));
+    return classesIn(type).stream()
+        .anyMatch(it -> it.isRecord() && it.getSimpleName().equals(name));
   }
 
   /** A name that a description gives both to a type that it spells out and to a plain one. */

@@ -54,7 +54,9 @@ class RolledBackValuesTest {
   }
 
   private static Schema define(Class<? extends Record> record, Layout before) {
-    return Schema.of(rules -> rules.bag(record, rules.hashed(Long.class), _ -> 0L).merge((one, _) -> one), before);
+    return Schema.of(
+        rules -> rules.bag(record, rules.hashed(Long.class), _ -> 0L).merge((one, _) -> one),
+        before);
   }
 
   private static final Cart SHIRTS =

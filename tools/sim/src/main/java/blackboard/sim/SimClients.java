@@ -117,7 +117,8 @@ final class SimClients {
                 .thenCompose(map -> {
                   SpaceSpec now = map.space(space).orElseThrow().spec();
                   Schema next = Schema.of(program, Layout.decode(now.layout()));
-                  return Deployer.to(operator(), now, cluster.jarOf(program), next, Deployer.Terms.ofDeploy(true));
+                  return Deployer.to(
+                      operator(), now, cluster.jarOf(program), next, Deployer.Terms.ofDeploy(true));
                 }))
         .exceptionallyCompose(failure ->
             contested.contains(space)

@@ -136,7 +136,10 @@ public final class Deployer {
     doubted =
         nameOf(jar).equals(old.program())
             ? List.of()
-            : Stream.of(change.doubtedTypes(), mustBeEmpty, atRisk).flatMap(List::stream).distinct().toList();
+            : Stream.of(change.doubtedTypes(), mustBeEmpty, atRisk)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
   }
 
   /**
@@ -500,7 +503,8 @@ public final class Deployer {
   }
 
   private void judgeMixing(Content content, TupleType type) {
-    Set<String> records = Objects.requireNonNull(type.lackedParts()).recordsWithData(content.bytes());
+    Set<String> records =
+        Objects.requireNonNull(type.lackedParts()).recordsWithData(content.bytes());
     List<String> mixers = records.isEmpty() ? List.of() : Mixing.mixersOf(next, type, records);
     if (mixers.isEmpty()) return;
     TupleType before = change.presentType(type.id());

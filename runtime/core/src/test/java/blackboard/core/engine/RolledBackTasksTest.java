@@ -31,8 +31,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Items gain a stamp, and the program is rolled back. No stamp may change its owner, unless
- * the operator has said that each place keeps its own. */
+/**
+ * Items gain a stamp, and the program is rolled back. No stamp may change its owner, unless the
+ * operator has said that each place keeps its own.
+ */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class RolledBackTasksTest implements Post, Audience {
   private static final int SEEDS = 1500;
@@ -87,7 +89,8 @@ class RolledBackTasksTest implements Post, Audience {
       List<Record> tuples = tuples(seed, itemsAreRows, stamps);
       Outcome outcome = run(history, tuples);
       Function<Item, String> heir =
-          it -> keepsFields && itemsAreRows && it.row < Shuffling.ROWS ? "owner " + it.row : it.owner;
+          it ->
+              keepsFields && itemsAreRows && it.row < Shuffling.ROWS ? "owner " + it.row : it.owner;
       if (outcome.items.stream().anyMatch(it -> it.stamp != stamps.get(heir.apply(it)))) {
         wrongSeeds.add(seed);
       }
@@ -111,11 +114,13 @@ class RolledBackTasksTest implements Post, Audience {
   @Test
   void aRowThatIsRemovedAndPutBackKeepsItsStamp() {
     Outcome outcome =
-        change(true, items -> {
-          Shuffling.Item ann = items.find(0).orElseThrow();
-          items.remove(0);
-          items.put(ann);
-        });
+        change(
+            true,
+            items -> {
+              Shuffling.Item ann = items.find(0).orElseThrow();
+              items.remove(0);
+              items.put(ann);
+            });
     assertThat(outcome).isEqualTo(new Outcome(false, List.of(ANN, BOB)));
   }
 
@@ -123,7 +128,8 @@ class RolledBackTasksTest implements Post, Audience {
   @Test
   void anUnrelatedItemIsStillParkedAfterALookAtAStampedOne() {
     Outcome outcome =
-        change(true, items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
+        change(
+            true, items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
     assertThat(outcome.isParked).isTrue();
   }
 
@@ -135,7 +141,8 @@ class RolledBackTasksTest implements Post, Audience {
           items.put(new Shuffling.Item(1, "Dr " + ann.owner(), ann.count() + 1));
         };
     assertThat(change(false, copy)).isEqualTo(new Outcome(true, List.of(ANN, BOB)));
-    assertThat(change(true, copy).items).containsExactly(ANN, new Item(1, "Dr Ann", 101, BOB.stamp));
+    assertThat(change(true, copy).items)
+        .containsExactly(ANN, new Item(1, "Dr Ann", 101, BOB.stamp));
   }
 
   @ParameterizedTest

@@ -213,7 +213,8 @@ public final class NodeHttp implements AutoCloseable {
         .put(
             SPACE,
             Need.ADMIN,
-            RouteInput.parameters("partitions", "replicas", "traced", "source", "keep_fields").andBody(),
+            RouteInput.parameters("partitions", "replicas", "traced", "source", "keep_fields")
+                .andBody(),
             admin::deploy)
         .delete(SPACE, Need.ADMIN, admin::drop)
         .post(

@@ -64,7 +64,8 @@ record SpaceAdmin(
         call.number("replicas", ClusterMap.USUAL_REPLICAS, ClusterMap.MOST_REPLICAS).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    var options = new Deployment(partitions, call.flag("traced"), replicas, call.flag("keep_fields"));
+    var options =
+        new Deployment(partitions, call.flag("traced"), replicas, call.flag("keep_fields"));
     return CompletableFuture.supplyAsync(() -> jar(call), mayBlock)
         .thenCompose(jar -> revise(call, as -> as.deploy(call.path("space"), jar, options)));
   }

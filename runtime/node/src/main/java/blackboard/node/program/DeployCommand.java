@@ -64,7 +64,8 @@ public final class DeployCommand implements Runnable {
               new Deployment(
                   count,
                   traced,
-                  replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas), keepsFields));
+                  replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
+                  keepsFields));
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());

@@ -94,7 +94,8 @@ class UpgradesTest {
 
     assertThat(cluster.rollback("users", OptionalInt.empty(), key, List.of()).revision())
         .isEqualTo(first.revision());
-    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key, List.of()))
+    assertThatThrownBy(
+            () -> cluster.rollback("users", OptionalInt.of(bad.revision()), key, List.of()))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
   }
@@ -113,9 +114,13 @@ class UpgradesTest {
     Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.of(partitions)).join();
     SpaceInfo mended = deploy("static final int MENDED = 1;", "User::mail");
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
+    assertThat(
+            cluster
+                .rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of())
+                .program())
         .isEqualTo(mended.program());
-    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), List.of()).program())
+    assertThat(
+            cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), List.of()).program())
         .isNotEqualTo(mended.program());
   }
 
@@ -146,7 +151,10 @@ class UpgradesTest {
     Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.empty()).join();
     SpaceInfo mended = deploy("static final int MENDED = 1;", "User::mail");
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
+    assertThat(
+            cluster
+                .rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of())
+                .program())
         .isEqualTo(mended.program());
   }
 
@@ -155,7 +163,8 @@ class UpgradesTest {
     SpaceInfo good = deploy("", "User::mail");
     deploy("", "u -> u.mail().strip()");
     cluster.space("users").write(new User(" ann", 1));
-    Supplier<SpaceInfo> undo = () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of());
+    Supplier<SpaceInfo> undo =
+        () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of());
     assertThatThrownBy(undo::get).hasMessageContaining("would get another key");
     var backup = new ByteArrayOutputStream();
     Backup.save(cluster.client(), "users", backup).join();
@@ -170,7 +179,8 @@ class UpgradesTest {
     deploy("", "User::mail");
     deploy("", "u -> u.mail().strip()");
     cluster.space("users").write(new User(" ann", 1));
-    Supplier<SpaceInfo> again = () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("again"), List.of());
+    Supplier<SpaceInfo> again =
+        () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("again"), List.of());
     assertThatThrownBy(again::get).hasMessageContaining("would get another key");
     cluster.space("users").take(Match.of(User.class));
     assertThat(again.get().program()).isEqualTo(good.program());
@@ -190,7 +200,8 @@ class UpgradesTest {
       byte[] jar = jar("static final int MENDED = 1;", "User::mail", "");
       SpaceInfo mended = copy.deploy("users", jar, Deployment.DEFAULT);
 
-      assertThat(copy.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
+      assertThat(
+              copy.rollback("users", OptionalInt.empty(), Optional.of("undo"), List.of()).program())
           .isEqualTo(mended.program());
     }
   }

@@ -133,8 +133,7 @@ final class RollbackGuard {
 
   private void requireNoneBarred(Object value, TupleType written) {
     List<Record> found = RecordParts.recordsIn(value, barred);
-    if (!found.isEmpty())
-      throw passesOn(found.getFirst().getClass().getSimpleName(), written);
+    if (!found.isEmpty()) throw passesOn(found.getFirst().getClass().getSimpleName(), written);
   }
 
   /** Throws if one of a type's successors may really be another tuple than the one it follows. */
