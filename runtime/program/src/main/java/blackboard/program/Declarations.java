@@ -111,7 +111,6 @@ public final class Declarations implements Rules {
       }
       try {
         all.set(type.id(), all.get(type.id()).evolve(describe(type)));
-        if (inRuns) all.get(type.id()).requireFitForRuns();
       } catch (ProgramException e) {
         throw new ProgramException(typeLines.get(type) + ": " + e.getMessage(), e);
       }

@@ -185,13 +185,6 @@ public record Layout(
       return List.copyOf(all);
     }
 
-    /** In runs a write is saved before it meets its row, too early to refuse one that strips it. */
-    void requireFitForRuns() {
-      refuseIf(
-          !kind.isBag() && storedFields().hasExtensions(),
-          "in a space that works in runs, a record inside a table's row cannot gain fields");
-    }
-
     private void refuseIf(boolean unsafe, String reason) {
       if (unsafe) {
         throw new ProgramException(

@@ -40,6 +40,8 @@ public enum FormatChange {
   TUPLES_IN_DOUBT(7),
   /** A Meridian map marks its turning circles, and charges for turning round on main roads. */
   TURNING_PLACES(7),
+  /** In runs, a write that would spoil the row which it meets is parked. */
+  PARKED_WRITES(7),
   ;
 
   private final int level;

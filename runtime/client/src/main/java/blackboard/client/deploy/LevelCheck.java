@@ -1,5 +1,6 @@
 package blackboard.client.deploy;
 
+import blackboard.program.Layout;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.client.BlackboardException.Reason;
@@ -22,6 +23,12 @@ public final class LevelCheck {
 
   private LevelCheck() {}
 
+  public static void require(FormatLevel level, Layout layout) {
+    if (layout.inRuns() && !level.has(FormatChange.PARKED_WRITES)) {
+      layout.types().forEach(LevelCheck::refuseGrownInside);
+    }
+  }
+
   public static void require(FormatLevel level, byte[] jar) {
     for (NewMethod method : NEW_METHODS) {
       if (!level.has(method.change) && ProgramJar.calls(jar, method.owner, method.name)) {
@@ -30,6 +37,16 @@ public final class LevelCheck {
             "the program uses %s(), which the last release lacks; run 'blackboard cluster finalize' first"
                 .formatted(method.name));
       }
+    }
+  }
+
+  private static void refuseGrownInside(Layout.Type type) {
+    if (!type.kind().isBag() && type.storedFields().hasExtensions()) {
+      throw new Refused(
+          Reason.INVALID,
+          ("a record inside %s gains fields, which the last release refuses in a space with runs;"
+                  + " run 'blackboard cluster finalize' first")
+              .formatted(type.name()));
     }
   }
 }

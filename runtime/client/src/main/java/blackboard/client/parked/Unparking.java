@@ -100,20 +100,22 @@ public final class Unparking {
         });
   }
 
-  /** A merge parks tuples too, and so may a rule that has gone since. */
-  private static Set<Integer> bagsOf(Types types) {
-    Set<Integer> bags = new TreeSet<>();
-    for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
-      if (type.kind().isBag()) bags.add(type.id());
+  /** A merge parks tuples too, and so may a rule that has gone since, and a run's grown table. */
+  private static Set<Integer> typesThatPark(Types types) {
+    Set<Integer> candidates = new TreeSet<>();
+    Layout layout = Layout.decode(types.spec.layout());
+    for (Layout.Type type : layout.types()) {
+      boolean parksWrites = layout.inRuns() && type.storedFields().count() > type.required();
+      if (type.kind().isBag() || parksWrites) candidates.add(type.id());
     }
-    return bags;
+    return candidates;
   }
 
   private CompletableFuture<Long> retryAll(Set<Integer> found) {
-    Set<Integer> bags = bagsOf(types);
-    bags.addAll(found);
+    Set<Integer> candidates = typesThatPark(types);
+    candidates.addAll(found);
     return everywhere(
-        bags,
+        candidates,
         (partition, type) ->
             inPages(partition, type, false, Optional.empty(), 0)
                 .exceptionallyCompose(failure ->
@@ -128,26 +130,26 @@ public final class Unparking {
   }
 
   private CompletableFuture<Long> discardAll(Types deployed) {
-    Set<Integer> bags = bagsOf(deployed);
+    Set<Integer> candidates = typesThatPark(deployed);
     boolean anyGuarded =
-        bags.removeIf(type -> Discards.objection(deployed.schema, type).isPresent());
+        candidates.removeIf(type -> Discards.objection(deployed.schema, type).isPresent());
     return (anyGuarded ? typesWithTasks() : completedFuture(Set.<Integer>of()))
         .thenCompose(found -> {
-          bags.addAll(found);
+          candidates.addAll(found);
           return check.requireAll(found, deployed.schema);
         })
         .thenCompose(_ ->
             everywhere(
-                bags, (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
+                candidates, (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
   }
 
   private interface Part {
     CompletableFuture<Long> at(int partition, int type);
   }
 
-  private CompletableFuture<Long> everywhere(Set<Integer> bags, Part part) {
+  private CompletableFuture<Long> everywhere(Set<Integer> candidates, Part part) {
     List<CompletableFuture<Long>> calls = new ArrayList<>();
-    for (int type : bags) {
+    for (int type : candidates) {
       for (int partition = 0; partition < partitions.count; partition++) {
         calls.add(part.at(partition, type));
       }

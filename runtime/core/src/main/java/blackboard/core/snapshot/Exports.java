@@ -1,5 +1,6 @@
 package blackboard.core.snapshot;
 
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
@@ -114,13 +115,16 @@ public final class Exports {
             .filter(types::contains)
             .mapToObj(Trees::tuples)
             .toList();
-    Optional<Content.Cursor> pastTakes = after.filter(last -> last.tree() != Trees.SESSIONS);
+    Optional<Content.Cursor> pastTakes = after.filter(last -> last.tree() != Trees.SESSIONS && last.tree() != Trees.META);
     Optional<Content.Cursor> inTuples = pastTakes.filter(last -> last.tree() != Trees.INBOX);
     if (live && pastTakes.isEmpty()) {
       long from = after.map(last -> last.position().row() + 1).orElse(0L);
       Key takes = Returns.LAPSED;
       state.scanAt(
           Trees.SESSIONS, takes.high(), takes.low(), from, row -> add(Trees.SESSIONS, row));
+    }
+    if (!live && pastTakes.isEmpty()) {
+      addParkedWrites(after.map(Content.Cursor::position));
     }
     if (inTuples.isEmpty() && next.isEmpty()) {
       // Even those that the older state has, since its own export left most of them out.
@@ -132,6 +136,30 @@ public final class Exports {
       addChanged(trees, inTuples, older);
     }
     return new Reply.Exported(contents, next);
+  }
+
+  /** A deploy need not judge them, since each is checked when it is retried. */
+  private void addParkedWrites(Optional<Position> after) {
+    long lastType = after.map(it -> it.key().low()).orElse(-1L);
+    for (int type : new TreeSet<>(types)) {
+      if (type >= lastType && next.isEmpty()) {
+        long from = type == lastType ? after.orElseThrow().row() + 1 : 0;
+        new ParkedWrites(state).scan(type, from, this::add);
+      }
+    }
+  }
+
+  private boolean add(ParkedWrites.Write write) {
+    Parcel row = write.row();
+    var why = new Content.Parked(write.why().rule(), write.why().error());
+    contents.add(
+        new Content.ParkedWrite(row.type(), new Position(row.key(), row.row()), row.bytes(), why));
+    bytes += row.bytes().length + why.error().length();
+    if (bytes >= Search.MAX_BYTES || contents.size() >= MAX_CONTENTS) {
+      var at = new Position(new Key(Trees.META_PARKED_WRITES, row.type()), write.number());
+      next = Optional.of(new Content.Cursor(Trees.META, at));
+    }
+    return next.isEmpty();
   }
 
   /**

@@ -31,12 +31,18 @@ public sealed interface Edit {
     @Override
     public void make(Context context, Engine engine) {
       for (Parcel written : parcels) {
-        Parcel parcel = Tuples.completed(context.store, engine.schema(), written);
-        if (context.traced) {
-          context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
+        if (!OlderWriters.parks(written, context::newNumber, context, engine.schema())) {
+          store(written, context, engine);
         }
-        engine.add(parcel);
       }
+    }
+
+    static void store(Parcel written, Context context, Engine engine) {
+      Parcel parcel = Tuples.completed(context.store, engine.schema(), written);
+      if (context.traced) {
+        context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
+      }
+      engine.add(parcel);
     }
   }
 

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
@@ -137,6 +138,10 @@ final class Imports {
     switch (content) {
       case Content.Stored stored -> addStored(stored, parcel);
       case Content.InDoubt doubt -> DoubtList.restore(doubt, layout, context);
+      case Content.ParkedWrite write -> {
+        var why = new Failure(write.why().rule(), write.why().error());
+        new ParkedWrites(store).add(new ParkedWrites.Write(context.newNumber(), parcel, why));
+      }
       case Content.WaitingTuple _ -> addWaiting(new Edit.Add(List.of(parcel)));
       case Content.WaitingReturn _ -> addWaiting(new Edit.GiveBack(List.of(parcel)));
       case Content.WaitingRemoval _ -> addWaiting(new Edit.Remove(parcel.spot(), parcel.row()));

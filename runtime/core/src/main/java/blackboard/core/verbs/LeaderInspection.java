@@ -1,5 +1,9 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.Position;
+import java.util.function.Predicate;
+import java.util.Optional;
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -87,24 +91,35 @@ public record LeaderInspection(
             .filter(id -> id >= list.type())
             .sorted()
             .toArray();
+    Predicate<Reply.ParkedTask> adds =
+        task -> {
+          if (tasks.size() >= Math.min(list.most(), MAX_LISTED) || bytes[0] > Search.MAX_BYTES) {
+            return false;
+          }
+          bytes[0] += task.trigger().bytes().length + task.error().length();
+          return tasks.add(task);
+        };
     for (int type : types) {
+      Optional<Position> after = list.after().filter(_ -> type == list.type());
       Search.scanAfter(
           context.store,
           Trees.parked(type),
-          list.after().filter(_ -> type == list.type()),
+          after,
           row -> {
             byte[] tuple = context.store.get(Trees.tuples(type), row.high(), row.low(), row.row());
-            if (tuple == null
-                || tasks.size() >= Math.min(list.most(), MAX_LISTED)
-                || bytes[0] > Search.MAX_BYTES) {
-              return false;
-            }
-            bytes[0] += tuple.length + row.bytes().length;
-            Failure failure = Tuples.FAILURES.decode(row.bytes());
-            var trigger = new Found(Search.position(row), tuple);
-            return tasks.add(new Reply.ParkedTask(failure.rule(), type, trigger, failure.error()));
+            Failure why = Tuples.FAILURES.decode(row.bytes());
+            return tuple != null && adds.test(task(type, Search.position(row), tuple, why));
           });
+      new ParkedWrites(context.store)
+          .scan(
+              type,
+              after.map(it -> it.row() + 1).orElse(0L),
+              it -> adds.test(task(type, it.position(), it.row().bytes(), it.why())));
     }
     return new Reply.ParkedTasks(tasks, Tuples.parkedCount(context.store));
+  }
+
+  private static Reply.ParkedTask task(int type, Position at, byte[] tuple, Failure why) {
+    return new Reply.ParkedTask(why.rule(), type, new Found(at, tuple), why.error());
   }
 }

@@ -1,5 +1,10 @@
 package blackboard.core.verbs;
 
+import java.util.function.LongSupplier;
+import blackboard.wire.FormatChange;
+import blackboard.core.engine.tuples.ParkedWrites;
+import blackboard.core.engine.tuples.Failure;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
@@ -21,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a writer who leaves added fields out from spoiling a row: by erasing what the records
  * inside it have gained, or with values that the program refuses beside those that stay.
+ *
+ * <p>Such a write is refused. In runs it is confirmed before it meets its row, and a rule may change
+ * that meanwhile, so it is checked again when it does.
  */
 final class OlderWriters {
   private record Place(Spot spot, long row) {
@@ -53,6 +61,25 @@ final class OlderWriters {
     check.foreseeWaitingEdits(written.stream().map(Place::of).collect(Collectors.toSet()));
     Optional<String> objection = check.objection(written);
     if (objection.isPresent()) throw new Refusal(Reply.Why.CONFLICT, objection.get());
+  }
+
+  /** Parks a confirmed write under a number if it would spoil its row, and says whether it did. */
+  static boolean parks(Parcel written, LongSupplier number, Context context, Schema schema) {
+    if (!schema.inRuns()
+        || schema.addedFields(written.type()) == null
+        || !context.level().has(FormatChange.PARKED_WRITES)) {
+      return false;
+    }
+    var check = new OlderWriters(context.store, schema);
+    if (!check.isPartial(written)) return false;
+    Optional<String> objection = check.objection(List.of(written));
+    objection.ifPresent(why -> park(written, number.getAsLong(), why, context.store, schema));
+    return objection.isPresent();
+  }
+
+  static void park(Parcel written, long number, String why, Store store, Schema schema) {
+    var failure = new Failure("write " + Search.storedType(schema, written.type()).name(), why);
+    new ParkedWrites(store).add(new ParkedWrites.Write(number, written, failure));
   }
 
   /** Starts over, with some rows as the writes and removals that wait for a run will leave them. */
@@ -94,18 +121,18 @@ final class OlderWriters {
   }
 
   private Optional<String> objection(AddedFields added, Parcel row, byte[] replaced) {
-    TupleType type = Search.type(schema, row.type());
+    TupleType type = schema.type(row.type());
     return added
         .strippedField(row.bytes(), replaced)
         .map(field ->
             ("the write changes %s in a stored %s, and would lose the data in fields that the records"
                     + " there have gained; give those fields too")
-                .formatted(field, type.name()))
+                .formatted(field, Search.storedType(schema, row.type()).name()))
         .or(() -> whyUnreadable(type, row.bytes(), added.complete(row.bytes(), replaced)));
   }
 
-  private static Optional<String> whyUnreadable(TupleType type, byte[] written, byte[] whole) {
-    if (Arrays.equals(written, whole)) return Optional.empty();
+  private static Optional<String> whyUnreadable(@Nullable TupleType type, byte[] written, byte[] whole) {
+    if (type == null || Arrays.equals(written, whole)) return Optional.empty();
     return UserCode.orElse(
         () -> {
           var _ = type.codec().decode(whole);

@@ -21,8 +21,8 @@ import java.util.Set;
  * @param endNumber tuples from this number on came after the first page
  */
 record ParkedPage(List<Row> rows, long endNumber, Optional<Rest> rest) {
-  private static final int MOST_ROWS = 4096;
-  private static final int MOST_BYTES = 4 << 20;
+  static final int MOST_ROWS = 4096;
+  static final int MOST_BYTES = 4 << 20;
 
   static ParkedPage of(
       Request.Unpark unpark,

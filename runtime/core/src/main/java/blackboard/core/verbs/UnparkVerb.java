@@ -33,6 +33,9 @@ record UnparkVerb(
     Engine engine = turn.engine();
     Layout.Type type = Search.storedType(engine.schema(), unpark.type());
     TupleType declared = engine.schema().type(type.id());
+    if (!type.kind().isBag()) {
+      return new UnparkWrites(context, type, declared).unpark(unpark, turn);
+    }
     boolean dropsAllMerged =
         unpark.drop() && unpark.position().isEmpty() && type.kind() != Layout.Kind.BAG;
     Set<Position> later =

@@ -20,6 +20,7 @@ public sealed interface Content {
       case Stored it -> new Stored(type(), position(), other, it.parked, it.ageMillis, it.leasing);
       case WaitingTuple _ -> new WaitingTuple(type(), position(), other);
       case WaitingReturn _ -> new WaitingReturn(type(), position(), other);
+      case ParkedWrite it -> new ParkedWrite(type(), position(), other, it.why);
       case WaitingRemoval _ -> this;
       case InDoubt it ->
           new InDoubt(
@@ -71,6 +72,9 @@ public sealed interface Content {
       boolean reachedNobody,
       boolean wasRemoved)
       implements Content {}
+  /** A client's row that could not be joined with the one at its place. */
+  @Since(7)
+  record ParkedWrite(int type, Position position, byte[] bytes, Parked why) implements Content {}
 
   enum Leasing {
     NONE,

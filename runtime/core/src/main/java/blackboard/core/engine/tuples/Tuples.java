@@ -289,7 +289,7 @@ public final class Tuples {
   }
 
   public static long parkedCount(Store store) {
-    long count = 0;
+    long count = new ParkedWrites(store).count();
     for (int type = Trees.typeOf(store.treeCount()); type >= 0; type--) {
       count += store.rowCount(Trees.parked(type));
     }

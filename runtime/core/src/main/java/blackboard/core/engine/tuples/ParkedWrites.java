@@ -1,0 +1,73 @@
+package blackboard.core.engine.tuples;
+
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
+import blackboard.wire.space.Position;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Clients' rows that were confirmed for a run, and could not be joined with the rows that they met
+ * there. They lie outside their tables, where nothing reads them, until they are retried or
+ * discarded.
+ */
+public record ParkedWrites(Store store) {
+  /** One of them. Its number gives the order of arrival. */
+  @Since(7)
+  public record Write(long number, Parcel row, Failure why) {
+    /** What names it among its table's parked tasks. */
+    public Position position() {
+      return new Position(row.key(), number);
+    }
+  }
+
+  private static final Codec<Write> WRITES = Codec.of(Write.class);
+  private static final Codec<Long> COUNTS = Codec.of(Long.class);
+  private static final long KIND = Trees.META_PARKED_WRITES;
+
+  /** In place of a type. */
+  private static final long COUNT = -1;
+
+  public void add(Write write) {
+    store.put(Trees.META, KIND, write.row.type(), write.number, WRITES.encode(write));
+    setCount(count() + 1);
+  }
+
+  public void remove(Write write) {
+    if (store.remove(Trees.META, KIND, write.row.type(), write.number)) {
+      setCount(count() - 1);
+    }
+  }
+
+  public Optional<Write> at(int type, Position position) {
+    return Optional.ofNullable(store.get(Trees.META, KIND, type, position.row()))
+        .map(WRITES::decode)
+        .filter(it -> it.position().equals(position));
+  }
+
+  /** Visits a table's from a number on, and returns whether the visitor let it reach their end. */
+  public boolean scan(int type, long fromNumber, Predicate<Write> visitor) {
+    boolean[] goesOn = {true};
+    store.scanAt(
+        Trees.META,
+        KIND,
+        type,
+        fromNumber,
+        row -> goesOn[0] = visitor.test(WRITES.decode(row.bytes())));
+    return goesOn[0];
+  }
+
+  public long count() {
+    byte[] stored = store.get(Trees.META, KIND, COUNT, 0);
+    return stored == null ? 0 : COUNTS.decode(stored);
+  }
+
+  private void setCount(long count) {
+    if (count == 0) {
+      store.remove(Trees.META, KIND, COUNT, 0);
+    } else {
+      store.put(Trees.META, KIND, COUNT, 0, COUNTS.encode(count));
+    }
+  }
+}
