@@ -11,7 +11,7 @@ In a space with runs a write is confirmed before it meets its row, so the check 
 
 **Cost.** A write that leaves fields out runs the constructor once more. In runs it also reads up to 64 KiB of waiting writes, and all of them before it is refused. Not measured.
 
-**Open.** In runs, a rule may change the row after the check, and so may a write in a larger backlog: `tools/known-issues/kept-field-in-runs-unreadable.py`.
+**Open.** In runs, a rule may change the row after the check, and so may a write in a larger backlog: [mended later](confirmed-write-spoils-row.md).
 The write has been confirmed by then. Storing it with defaults would erase the kept values in silence, which is worse than a row that a whole write mends. Tables have no place to park it.
 
 **Test.** `KeptFieldsTest`.

@@ -28,7 +28,6 @@ TRIES_OF_A_RACE = 5
 QUICK = [
     "drain-loses-partition-zero",
     "full-run-refuses-takes",
-    "lost-merge-reorders-one-write",
 ]
 
 # With ports and process ids of its own, scripts cannot meet, and what one leaves running ends.

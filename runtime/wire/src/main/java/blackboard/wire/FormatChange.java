@@ -42,6 +42,8 @@ public enum FormatChange {
   TURNING_PLACES(7),
   /** In runs, a write that would spoil the row which it meets is parked. */
   PARKED_WRITES(7),
+  /** A merged bag's tuple has a number beside its date, which gives the order of arrival. */
+  ARRIVAL_NUMBERS(7),
   ;
 
   private final int level;

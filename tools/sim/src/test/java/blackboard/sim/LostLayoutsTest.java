@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import blackboard.client.Mirror;
+import java.time.Duration;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -115,6 +117,7 @@ class LostLayoutsTest {
   private final Script script = Script.withVoters(Set.of(1, 2, 3), 9, 1, new First());
   private String name;
   private List<SimNode> others;
+  private Runnable afterLostWrite = () -> {};
 
   @BeforeEach
   void allowTwoHistories() {
@@ -138,6 +141,7 @@ class LostLayoutsTest {
     behind.kill();
     deploy(lost);
     script.await(space().write(written));
+    afterLostWrite.run();
 
     others.forEach(SimNode::kill);
     loseAllBut(behind, voters);
@@ -280,14 +284,39 @@ class LostLayoutsTest {
     assertThatThrownBy(() -> deploy(new OneColor())).hasMessageContaining("BLUE");
   }
 
-  /** Expected to fail: without the lost program a leader tries only the keys. */
   @Test
-  void knownIssueALostConstantThatNoNodeCanLoadDoesNotStopTheSpace() {
+  void soDoesOneThatNoNodeCanLoad() {
     loseAConstant();
     others.forEach(node -> node.cannotLoad = new TwoColors()::equals);
     startOthers();
-    script.await(space().write(new OneColor.Paint(2, OneColor.Color.RED)));
-    assertThatThrownBy(this::paints).hasMessageContaining("does not accept a stored tuple");
+    assertThatThrownBy(() -> script.await(space().write(new OneColor.Paint(2, OneColor.Color.RED))))
+        .hasMessageContainingAll("needs a deploy", "fail on a stored Paint");
+    assertThatThrownBy(this::paints).hasMessageContaining("needs a deploy");
+
+    others.forEach(node -> node.cannotLoad = _ -> false);
+    deploy(new TwoColors());
+    assertThat(script.await(space().readAll(Match.of(TwoColors.Paint.class))))
+        .containsExactly(new TwoColors.Paint(1, TwoColors.Color.BLUE));
+  }
+
+  /** The row lies where the lost program put it, so a fetch by the older one's key would miss it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOpenMirrorFetchesNothingFromALostProgramsVersion(boolean loads) {
+    placeApart(1, 0);
+    Mirror mirror =
+        script.await(Mirror.open(space(), 1 << 20, List.of(First.Row.class), script.clients.process));
+    afterLostWrite = () -> script.await(mirror.fresh(Duration.ofSeconds(50)));
+    loseTheNextDeploy(new OtherKey(), new First.Row(4711));
+    others.forEach(node -> node.cannotLoad = it -> !loads && it instanceof OtherKey);
+    startOthers();
+    assertThatThrownBy(() -> script.await(mirror.latest().load(First.Row.class, 4711)))
+        .hasMessageContaining("accepted loss");
+
+    others.forEach(node -> node.cannotLoad = _ -> false);
+    deploy(new OtherKey());
+    var view = script.await(mirror.fresh(Duration.ofSeconds(50)));
+    assertThat(script.await(view.load(First.Row.class, 4712))).hasSize(1);
   }
 
   private void loseAConstant() {

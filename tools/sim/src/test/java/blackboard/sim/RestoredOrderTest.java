@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -122,6 +123,90 @@ class RestoredOrderTest {
       assertThat(script.await(space.readAll(Match.of(Add.class).orderBy("amount"))))
           .isEqualTo(written);
     }
+  }
+
+  record Unindexed() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Add.class, rules.hashed(Long.class), Add::key);
+    }
+  }
+
+  /** Its rule is sure to consume each tuple, once the other lets the run go on. */
+  record Consumed() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      rules.inRuns();
+      var adds = rules.bag(Add.class, keys, Add::key).merge((_, next) -> next);
+      rules.rule("add", adds).stage(_ -> 1).fire((_, _) -> {});
+      rules.rule("open", rules.bag(Open.class, keys, Open::key)).fire((_, _) -> {});
+    }
+  }
+
+  /** What happens between one write of equal values and the read of them. */
+  enum Meanwhile {
+    NOTHING,
+    THE_INDEX_COMES_LATER,
+    THE_MERGE_COMES_LATER,
+    A_RESTORE,
+    A_CANCELLED_TAKE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneWritesEqualValuesKeepTheirOrderOnceTheirBagHasLostItsMerge(Meanwhile event) {
+    Script script =
+        new Script(3, 1, event == Meanwhile.THE_MERGE_COMES_LATER ? new Queue() : new MergedQueue());
+    List<Add> written = new Random(1).longs(30).mapToObj(key -> new Add(key, 1)).toList();
+    script.await(script.space.write(written));
+    String name = "test";
+    switch (event) {
+      case NOTHING -> {}
+      case THE_INDEX_COMES_LATER -> script.deploy(new Unindexed());
+      case THE_MERGE_COMES_LATER -> script.deploy(new MergedQueue());
+      case A_RESTORE -> name = copy(script, written.size(), 1).spec().name();
+      case A_CANCELLED_TAKE -> cancelATake(script, written.get(7));
+    }
+    Client client = script.clients.operator();
+    int id = script.await(client.space(name)).spec().id();
+    script.await(client.awaitRevision(script.await(script.clients.upgradeJudged(id, new Queue()))));
+
+    AsyncSpace plain = script.await(new SimClients("late", script.world, script.cluster).operator().space(name));
+    assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount")))).isEqualTo(written);
+  }
+
+  private static void cancelATake(Script script, Add tuple) {
+    Runnable mend = script.world.network().cut(
+        script.cluster.nodes().stream().map(SimNode::address).toList(),
+        List.of(script.clients.process.address()));
+    var take = script.space.take(Match.of(Add.class).at(tuple.key));
+    script.runFor(Duration.ofMillis(100).toNanos());
+    take.cancel(true);
+    mend.run();
+    script.runFor(Duration.ofSeconds(5).toNanos());
+  }
+
+  record QueueInRuns() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      new Queue().define(rules);
+    }
+  }
+
+  @Test
+  void soDoThoseThatARuleWasAboutToConsume() {
+    Script script = new Script(3, 1, new Consumed());
+    script.await(script.clients.pause(script.spec, "open", true));
+    List<Add> written = new Random(1).longs(30).mapToObj(key -> new Add(key, 1)).toList();
+    var all = new ArrayList<Record>(written);
+    all.add(new Open(1));
+    script.await(script.space.write(all));
+    script.runFor(Duration.ofSeconds(1).toNanos());
+
+    AsyncSpace plain = script.deploy(new QueueInRuns());
+    assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount")))).isEqualTo(written);
   }
 
   private static AsyncSpace copy(Script script, int tuples, int partitions) {

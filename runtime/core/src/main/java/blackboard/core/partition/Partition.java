@@ -118,6 +118,9 @@ public final class Partition implements Machine {
   private volatile PartitionTable table;
   private volatile long nextTimerMillis = Long.MAX_VALUE;
   private volatile int revision;
+
+  /** The spec of the revision that its committed state has last run. Readers look at it. */
+  private volatile @Nullable SpaceSpec running;
   private volatile long storedBytes;
   private @Nullable JitWarmup practice;
   private long earlierBusyNanos;
@@ -436,6 +439,10 @@ public final class Partition implements Machine {
   private void askForRunningRevision() {
     Store store = committed.store();
     revision = Meta.of(store, spec.firstVersion()).phase().revision();
+    SpaceSpec known = running;
+    if (known == null || known.revision() != revision) {
+      running = Revisions.running(store).orElse(null);
+    }
     if (surroundings.program().flatMap(it -> it.schemaOf(revision)).isEmpty()) {
       var _ =
           Revisions.running(store).filter(it -> it.revision() == revision).map(surroundings::load);
@@ -575,12 +582,28 @@ public final class Partition implements Machine {
   private void answer(Caller caller, Request.Read read) {
     Reply reply;
     try {
-      reply =
-          new Reads(snapshots, surroundings.program().orElseThrow(Refusal::noProgram)).answer(read);
+      Surroundings.Loaded newest = surroundings.program().orElseThrow(Refusal::noProgram);
+      if (read instanceof Request.Fetch) {
+        refuseIfProgramIsLost(newest.spec());
+      }
+      reply = new Reads(snapshots, newest).answer(read);
     } catch (Refusal refusal) {
       reply = refusal.reply;
     }
     caller.answer(Outgoing.REPLIES.encode(reply));
+  }
+
+  /**
+   * Other reads first ask a leader for a version, and are refused there. A mirror has its version
+   * already, and computes keys with the newest program.
+   */
+  private void refuseIfProgramIsLost(SpaceSpec newest) {
+    SpaceSpec placed = running;
+    if (placed != null
+        && newest.hasLeaptSince(placed.revision())
+        && !newest.program().equals(placed.program())) {
+      throw Revisions.behindAfterLoss(group.partition());
+    }
   }
 
   @Override

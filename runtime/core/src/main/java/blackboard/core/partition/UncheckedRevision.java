@@ -24,7 +24,7 @@ final class UncheckedRevision {
 
   private final boolean hasGoneBack;
   private Trial tried = new Trial(0, 0);
-  private boolean foundMisplaced;
+  private Optional<String> harm = Optional.empty();
   private Step judged = new Step(0, 0, false);
   private Optional<String> verdict = Optional.empty();
 
@@ -54,7 +54,7 @@ final class UncheckedRevision {
 
   /**
    * The same if the running program cannot be loaded. No deploy can then hold the space for its
-   * checks, but no task or client changes it either, so the leader tries the keys itself.
+   * checks, but no task or client changes it either, so the leader tries the tuples itself.
    */
   Optional<String> objectionWithout(
       SpaceSpec running, int dataVersion, Store store, Loaded newest) {
@@ -68,11 +68,13 @@ final class UncheckedRevision {
     var trial = new Trial(newest.spec().revision(), tupleCount + store.rowCount(Trees.INBOX));
     if (!trial.equals(tried)) {
       tried = trial;
-      foundMisplaced = Misplaced.anyIn(store, newest.schema());
+      harm =
+          Misplaced.anyIn(store, newest.schema())
+              ? Optional.of("give a tuple another key")
+              : Misplaced.unreadableIn(store, newest.schema())
+                  .map(type -> "fail on a stored " + type.name());
     }
-    return foundMisplaced
-        ? needsLostProgram(running, newest, "give a tuple another key")
-        : Optional.empty();
+    return harm.flatMap(it -> needsLostProgram(running, newest, it));
   }
 
   private static Optional<String> needsLostProgram(SpaceSpec lost, Loaded newest, String harm) {

@@ -1,5 +1,8 @@
 package blackboard.core.snapshot;
 
+import blackboard.wire.FormatChange;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Failure;
@@ -18,7 +21,6 @@ import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.core.verbs.Returns;
 import blackboard.core.verbs.Search;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
@@ -42,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Exports {
   private static final int MAX_CONTENTS = 50_000;
-  private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final Comparator<Key> KEY_ORDER =
       Comparator.comparingLong(Key::high).thenComparingLong(Key::low);
   private static final Comparator<Content.Cursor> CURSOR_ORDER =
@@ -277,7 +278,7 @@ public final class Exports {
 
   private void addStored(int type, Row row) {
     byte[] parked = state.get(Trees.parked(type), row.high(), row.low(), row.row());
-    byte[] arrived = state.get(Trees.arrived(type), row.high(), row.low(), row.row());
+    Arrival arrived = arrivalOf(type, row);
     Optional<Failure> failure = Optional.ofNullable(parked).map(Tuples.FAILURES::decode);
     bytes += parked == null ? 0 : parked.length;
     contents.add(
@@ -288,8 +289,20 @@ public final class Exports {
             failure.map(it -> new Content.Parked(it.rule(), it.error())),
             arrived == null
                 ? OptionalLong.empty()
-                : OptionalLong.of(clockMillis - MILLIS.decode(arrived)),
-            Leases.stateOf(state, type, row)));
+                : OptionalLong.of(clockMillis - arrived.millis()),
+            Leases.stateOf(state, type, row),
+            arrived == null ? Arrival.NO_NUMBER : arrived.number()));
+  }
+
+  /** A merged bag's tuple that was on its way is the youngest. Parked ones date each other. */
+  private @Nullable Arrival arrivalOf(int type, Row row) {
+    Arrival noted = Arrival.of(state, type, row.high(), row.low(), row.row());
+    boolean cameLate =
+        noted == null
+            && Regrouping.isMergedBag(state, type)
+            && Context.levelOf(state).has(FormatChange.ARRIVAL_NUMBERS)
+            && state.firstAt(Trees.parked(type), row.high(), row.low(), Long.MIN_VALUE) == null;
+    return cameLate ? new Arrival(clockMillis, nextNumber) : noted;
   }
 
   /** A plain bag's tuple that was on its way gets the number that it would have got next. */

@@ -10,15 +10,15 @@ import blackboard.wire.space.Key;
 import java.util.ArrayList;
 
 /**
- * Numbers the tuples of a bag that has lost its merge by their dates. A sorted index takes a row's
+ * Numbers the tuples of a bag that has lost its merge in the order of their arrival. A sorted index takes a row's
  * number for its age, and {@link Regrouping} has drawn those key by key.
  */
 record ArrivalQueue(Context context, int type) {
   private static final Codec<Key> KEYS = Codec.of(Key.class);
 
-  void add(Parcel placed, long arrivedMillis) {
+  void add(Parcel placed, long order) {
     context.store.put(
-        Trees.META, Trees.META_BY_ARRIVAL, arrivedMillis, placed.row(), KEYS.encode(placed.key()));
+        Trees.META, Trees.META_BY_ARRIVAL, order, placed.row(), KEYS.encode(placed.key()));
   }
 
   /** Gives the oldest tuple a new number, and returns whether there was one. */

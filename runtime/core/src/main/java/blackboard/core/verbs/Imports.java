@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -12,7 +13,6 @@ import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Memo;
@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * runs and no task is made: the engine of the space's next revision finds the triggers.
  */
 final class Imports {
-  private static final Codec<Long> MILLIS = Codec.of(Long.class);
 
   private final Context context;
   private final Store store;
@@ -167,8 +166,9 @@ final class Imports {
         .map(parked -> new Failure(parked.rule(), parked.error()).encode())
         .ifPresent(failure -> store.put(Trees.parked(type), spot.high(), spot.low(), row, failure));
     if (stored.ageMillis().isPresent()) {
-      byte[] arrived = MILLIS.encode(context.clockMillis - stored.ageMillis().getAsLong());
-      store.put(Trees.arrived(type), spot.high(), spot.low(), row, arrived);
+      new Arrival(context.clockMillis - stored.ageMillis().getAsLong(), stored.arrivalNumber())
+          .save(store, type, spot.high(), spot.low(), row);
+      context.nextNumber = Math.max(context.nextNumber, stored.arrivalNumber() + 1);
     }
     context.trace(time -> new TraceEvent.Wrote(time, new Tuple(type, parcel.bytes())));
   }

@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -21,6 +23,34 @@ public final class Misplaced {
       }
     }
     return !store.scan(Trees.INBOX, row -> Arrays.equals(row.bytes(), without(row, program)));
+  }
+
+  /**
+   * A type with a stored or waiting tuple on which a program fails. One that came back from a take
+   * to a program that refused it does not count, since no program need accept that.
+   */
+  public static Optional<TupleType> unreadableIn(Store store, Schema program) {
+    return program.types().stream().filter(type -> anyUnreadable(store, type)).findFirst();
+  }
+
+  private static boolean anyUnreadable(Store store, TupleType type) {
+    return !store.scan(
+            Trees.tuples(type.id()),
+            row -> type.placeOf(row.bytes()).isPresent() || Strays.isParked(store, type.id(), row))
+        || !store.scan(
+            Trees.INBOX,
+            row ->
+                added(Edit.CODEC.decode(row.bytes()))
+                    .noneMatch(it -> it.type() == type.id() && type.placeOf(it.bytes()).isEmpty()));
+  }
+
+  private static Stream<Parcel> added(Edit edit) {
+    return switch (edit) {
+      case Edit.Add add -> add.parcels().stream();
+      case Edit.Arrive sent -> sent.parcels().stream();
+      case Edit.Complete done -> done.outputs().stream().map(Edit.Output::parcel);
+      default -> Stream.empty();
+    };
   }
 
   /**

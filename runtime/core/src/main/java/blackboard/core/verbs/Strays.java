@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.core.store.Store;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -41,6 +42,11 @@ final class Strays {
     }
     context.store.put(
         Trees.tuples(parcel.type()), parcel.high(), parcel.low(), placed.row(), parcel.bytes());
+  }
+
+  static boolean isParked(Store store, int type, Row tuple) {
+    byte[] failure = store.get(Trees.parked(type), tuple.high(), tuple.low(), tuple.row());
+    return failure != null && Tuples.FAILURES.decode(failure).rule().equals(RULE);
   }
 
   /** The tuple that a row of {@link Trees#parked} marks, if it still is a stray. */

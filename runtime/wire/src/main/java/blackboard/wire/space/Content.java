@@ -17,7 +17,7 @@ public sealed interface Content {
 
   default Content withBytes(byte[] other) {
     return switch (this) {
-      case Stored it -> new Stored(type(), position(), other, it.parked, it.ageMillis, it.leasing);
+      case Stored it -> new Stored(type(), position(), other, it.parked, it.ageMillis, it.leasing, it.arrivalNumber);
       case WaitingTuple _ -> new WaitingTuple(type(), position(), other);
       case WaitingReturn _ -> new WaitingReturn(type(), position(), other);
       case ParkedWrite it -> new ParkedWrite(type(), position(), other, it.why);
@@ -32,6 +32,7 @@ public sealed interface Content {
    * A tuple in its bag or table.
    *
    * @param ageMillis how long it has been there, if a rule waits for its age
+   * @param arrivalNumber its place in a merged bag's order, or 0
    */
   record Stored(
       int type,
@@ -39,7 +40,8 @@ public sealed interface Content {
       byte[] bytes,
       Optional<Parked> parked,
       OptionalLong ageMillis,
-      Leasing leasing)
+      Leasing leasing,
+      @Since(7) long arrivalNumber)
       implements Content {}
 
   /** A written tuple that waits for a run. */

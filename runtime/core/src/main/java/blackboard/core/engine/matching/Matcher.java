@@ -1,5 +1,6 @@
 package blackboard.core.engine.matching;
 
+import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.reservations.Reservations;
@@ -29,7 +30,6 @@ import blackboard.program.RuleDef;
 import blackboard.program.TupleCosts;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayDeque;
@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  * round.
  */
 public final class Matcher {
-  private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final int REBUILD_ROWS = 1024;
 
   /** So much of a type's failures is kept whole even in a full space. */
@@ -63,6 +62,7 @@ public final class Matcher {
   private final GrowthAllowance room;
   public final PausedTriggers paused;
   public final OwedMerges owed;
+  private final NewArrivals newArrivals;
   public final RetryMarks retried;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
@@ -107,6 +107,7 @@ public final class Matcher {
     this.audience = audience;
     owed = new OwedMerges(context, room.rewriteBytes());
     retried = new RetryMarks(context);
+    newArrivals = new NewArrivals(context);
     paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       // A paused rule gets no tasks, but its timers must start.
@@ -235,7 +236,11 @@ public final class Matcher {
     if (!joins
         && !store.isEmpty(Trees.parked(type))
         && !store.contains(Trees.arrived(type), parcel.high(), parcel.low(), parcel.row())) {
+      newArrivals.store();
       new ParkedArrivals(store, parcel.spot()).dateBefore(parcel.row(), context::nowMillis);
+    }
+    if (!joins) {
+      newArrivals.add(placed);
     }
     long arrived = !joins && role.lingers() ? date(role, placed) : arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {
@@ -304,6 +309,10 @@ public final class Matcher {
       context.trace(time -> new TraceEvent.Waited(time, new Tuple(type, bytes)));
       blocked.drop(type, high, low, row);
       var tuple = new Parcel(type, high, low, row, bytes);
+      if (role.type().merge() != null && !ParkedArrivals.mayBeAt(row) && !store.contains(Trees.arrived(type), high, low, row)) {
+        // It may have been taken in the batch in which it arrived.
+        newArrivals.add(tuple);
+      }
       schedule(role, tuple);
       crowds.returned(tuple);
       changed(type, high, low);
@@ -317,6 +326,7 @@ public final class Matcher {
       store(fresh.get(i));
     }
     fresh.clear();
+    newArrivals.store();
     spare = null;
   }
 
@@ -357,7 +367,7 @@ public final class Matcher {
       }
     } else if (rule.isTimed()) {
       byte[] arrived = store.get(Trees.arrived(task.type()), task.high, task.low, task.row);
-      if (arrived == null || due(rule, trigger, MILLIS.decode(arrived)) != task.dueMillis) {
+      if (arrived == null || due(rule, trigger, Arrival.decode(arrived).millis()) != task.dueMillis) {
         return false;
       }
     }
@@ -382,7 +392,7 @@ public final class Matcher {
     Object trigger = rule.trigger().codec().decode(stored.bytes());
     byte[] arrived =
         store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
-    return due(rule, trigger, arrived == null ? context.clockMillis : MILLIS.decode(arrived));
+    return due(rule, trigger, arrived == null ? context.clockMillis : Arrival.decode(arrived).millis());
   }
 
   public void wake(Spot spot) {
@@ -498,7 +508,7 @@ public final class Matcher {
     int tree = Trees.arrived(stored.type());
     byte[] noted = store.get(tree, stored.high(), stored.low(), stored.row());
     if (noted != null) {
-      return MILLIS.decode(noted);
+      return Arrival.decode(noted).millis();
     }
     long millis;
     if (role.type().merge() == null) {
@@ -509,7 +519,8 @@ public final class Matcher {
     } else {
       millis = context.nowMillis();
     }
-    store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(millis));
+    new Arrival(millis, Arrival.NO_NUMBER)
+        .save(store, stored.type(), stored.high(), stored.low(), stored.row());
     return millis;
   }
 

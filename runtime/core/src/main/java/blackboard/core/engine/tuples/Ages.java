@@ -73,7 +73,7 @@ public final class Ages {
       state.scan(
           Trees.arrived(bag.id()),
           row -> {
-            dates.accept(MILLIS.decode(row.bytes()));
+            dates.accept(Arrival.decode(row.bytes()).millis());
             return true;
           });
       return dates.getCount() == 0 ? OptionalLong.empty() : OptionalLong.of(dates.getMin());

@@ -2,7 +2,6 @@ package blackboard.core.engine.tuples;
 
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
-import blackboard.wire.codec.Codec;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -15,7 +14,6 @@ import java.util.function.LongSupplier;
  * those before it share that.
  */
 public record ParkedArrivals(Store store, Spot spot) {
-  private static final Codec<Long> MILLIS = Codec.of(Long.class);
 
   /** Their rows lie below this. */
   private static final long END_ROW = Long.MIN_VALUE / 2;
@@ -156,7 +154,7 @@ public record ParkedArrivals(Store store, Spot spot) {
     return noted != null
             && (noted.row() == row
                 || (mayBeAt(noted.row()) && isParked(row) && isParked(noted.row())))
-        ? OptionalLong.of(MILLIS.decode(noted.bytes()))
+        ? OptionalLong.of(Arrival.decode(noted.bytes()).millis())
         : OptionalLong.empty();
   }
 
@@ -169,6 +167,6 @@ public record ParkedArrivals(Store store, Spot spot) {
   }
 
   private void date(long row, long millis) {
-    store.put(Trees.arrived(spot.type()), spot.high(), spot.low(), row, MILLIS.encode(millis));
+    new Arrival(millis, Arrival.NO_NUMBER).save(store, spot.type(), spot.high(), spot.low(), row);
   }
 }

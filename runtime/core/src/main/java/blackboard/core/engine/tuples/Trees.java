@@ -91,7 +91,7 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, time): how {@link WallClock} was set. */
   public static final long META_WALL_CLOCK = 147;
 
-  /** Also in {@link #META}, at (this, date, row): a regrouped tuple's key. */
+  /** Also in {@link #META}, at (this, its order, row): a regrouped tuple's key. */
   public static final long META_BY_ARRIVAL = 148;
 
   /** Also in {@link #META}, at (this, a hash of its spot, its row): a tuple has been retried. */
@@ -110,6 +110,9 @@ public final class Trees {
   public static final long META_UNCONFIRMED = 178;
   /** Also in {@link #META}, from level 7 on, at (this, type, number): {@link ParkedWrites}. */
   public static final long META_PARKED_WRITES = 160;
+
+  /** Like {@link #META_LIFTED}, from level 7 on: the tuples' {@link Arrival#number}s. */
+  public static final long META_LIFTED_NUMBER = 161;
 
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
@@ -172,7 +175,7 @@ public final class Trees {
     return tuples(type) + 2;
   }
 
-  /** When a tuple arrived, if a rule waits for its age, or if it is merged and may lie for long. */
+  /** A tuple's {@link Arrival}, if a rule waits for its age or if it is merged. */
   public static int arrived(int type) {
     return tuples(type) + 3;
   }

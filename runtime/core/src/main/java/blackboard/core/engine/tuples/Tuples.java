@@ -28,7 +28,6 @@ public final class Tuples {
   public static final long FIRST_LATE_ROW = 1L << 61;
 
   public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
-  private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
 
   private static final String MERGE = "merge ";
@@ -194,14 +193,15 @@ public final class Tuples {
 
   /** A stored tuple with what is noted about it, for a take that is about to remove it. */
   public static Away away(Store store, TupleType type, Row row) {
-    byte[] arrived = store.get(Trees.arrived(type.id()), row.high(), row.low(), row.row());
+    Arrival arrived = Arrival.of(store, type.id(), row.high(), row.low(), row.row());
     boolean isNumbered = type.isBag() && type.merge() == null;
     return new Away(
         new Position(new Key(row.high(), row.low()), row.row()),
         row.bytes(),
         isNumbered,
-        arrived == null ? OptionalLong.empty() : OptionalLong.of(MILLIS.decode(arrived)),
-        isNumbered ? deliveries(store, new Spot(type.id(), row.high(), row.low()), row.row()) : 0);
+        arrived == null ? OptionalLong.empty() : OptionalLong.of(arrived.millis()),
+        isNumbered ? deliveries(store, new Spot(type.id(), row.high(), row.low()), row.row()) : 0,
+        arrived == null ? Arrival.NO_NUMBER : arrived.number());
   }
 
   /**
@@ -226,8 +226,8 @@ public final class Tuples {
     }
     store.put(Trees.tuples(type), high, low, row, tuple.bytes());
     if (tuple.arrivedMillis().isPresent()) {
-      byte[] arrived = MILLIS.encode(tuple.arrivedMillis().getAsLong());
-      store.put(Trees.arrived(type), high, low, row, arrived);
+      new Arrival(tuple.arrivedMillis().getAsLong(), tuple.arrivalNumber())
+          .save(store, type, high, low, row);
     } else {
       store.remove(Trees.arrived(type), high, low, row);
     }
