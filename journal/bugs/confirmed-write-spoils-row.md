@@ -13,4 +13,4 @@
 | Park it in a row of its table, as a merge does | A table's rows are the program's numbers, and every reader would have to skip it. |
 
 - **Cost.** In runs, a write that leaves out added fields runs the constructor once more. A count of parked tasks is one more look-up. Neither was timed.
-- **Tests.** `KeptFieldsTest`: a retry that fails again, a restore, more writes than one call settles, and a nested record.
+- **Tests.** `JoinedRowsTest`: a retry that fails again, a restore, more writes than one call settles, and a nested record.

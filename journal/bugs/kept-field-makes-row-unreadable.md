@@ -14,4 +14,4 @@ In a space with runs a write is confirmed before it meets its row, so the check 
 **Open.** In runs, a rule may change the row after the check, and so may a write in a larger backlog: [mended later](confirmed-write-spoils-row.md).
 The write has been confirmed by then. Storing it with defaults would erase the kept values in silence, which is worse than a row that a whole write mends. Tables have no place to park it.
 
-**Test.** `KeptFieldsTest`.
+**Test.** `JoinedRowsTest`.

@@ -1,5 +1,11 @@
 package blackboard.sim;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import blackboard.wire.FormatLevel;
+import blackboard.client.deploy.LevelCheck;
+import blackboard.program.Schema;
+import blackboard.program.Layout;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,9 +66,10 @@ class OlderWritersTest {
     return script;
   }
 
-  @Test
-  void aWriteMayRemoveTheRecordsButNotStripThem() {
-    Script script = withATip(Home.TABLE);
+  @ParameterizedTest
+  @EnumSource(names = {"TABLE", "TABLE_IN_RUNS"})
+  void aWriteMayRemoveTheRecordsButNotStripThem(Home home) {
+    Script script = withATip(home);
     assertThat(Depot.failureOf(script, script.space.write(WITH_ONE_MORE)))
         .hasMessageContainingAll("Van", "orders", "would lose");
     assertThat(script.readAll(Van.class)).containsExactly(TIPPED);
@@ -80,8 +87,11 @@ class OlderWritersTest {
   }
 
   @Test
-  void aTablesRecordsCannotGrowInRunsWhereNoWriteCouldBeRefused() {
-    assertThatThrownBy(() -> withATip(Home.TABLE_IN_RUNS))
-        .hasMessageContainingAll("Van", "in runs");
+  void aTablesRecordsGrowInRunsOnlyOnceTheUpgradeIsFinalized() {
+    Layout old = Schema.of(new Old(Home.TABLE_IN_RUNS), null).layout();
+    Layout grown = Schema.of(new Tipping(Home.TABLE_IN_RUNS), old).layout();
+    assertThatThrownBy(() -> LevelCheck.require(FormatLevel.FLOOR, grown))
+        .hasMessageContainingAll("Van", "finalize");
+    LevelCheck.require(FormatLevel.NEWEST, grown);
   }
 }

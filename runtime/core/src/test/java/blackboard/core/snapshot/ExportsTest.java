@@ -1,5 +1,9 @@
 package blackboard.core.snapshot;
 
+import org.junit.jupiter.api.Test;
+import blackboard.core.engine.tuples.ParkedWrites;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.engine.tuples.Trees;
@@ -61,5 +65,28 @@ class ExportsTest {
     var page =
         (Reply.Exported) Exports.page(state, new Request.Export(1, List.of(0), Optional.empty()));
     assertThat(page.contents()).hasSize(expected);
+  }
+
+  @Test
+  void parkedWritesOfSeveralPagesAreEachExportedOnceBeforeTheTuples() {
+    var state = new Store();
+    var why = new Failure("write Row", "x".repeat(1 << 20));
+    for (int number = 0; number < 24; number++) {
+      var row = new Parcel(number / 12, number, 0, 0, new byte[1]);
+      new ParkedWrites(state).add(new ParkedWrites.Write(number, row, why));
+    }
+    state.put(Trees.tuples(0), 24, 0, 0, new byte[1]);
+
+    var keys = new ArrayList<Long>();
+    int pages = 0;
+    Optional<Content.Cursor> next = Optional.empty();
+    do {
+      var page = (Reply.Exported) Exports.page(state, new Request.Export(1, List.of(0, 1), next));
+      page.contents().forEach(it -> keys.add(it.position().key().high()));
+      next = page.next();
+      pages++;
+    } while (next.isPresent());
+    assertThat(pages).isGreaterThan(2);
+    assertThat(keys).isEqualTo(LongStream.rangeClosed(0, 24).boxed().toList());
   }
 }
