@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import blackboard.client.Mirror;
-import java.time.Duration;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Backup;
 import blackboard.client.Match;
+import blackboard.client.Mirror;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.deploy.Deployer;
 import blackboard.client.deploy.Dropping;
@@ -21,6 +20,7 @@ import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -299,13 +299,16 @@ class LostLayoutsTest {
         .containsExactly(new TwoColors.Paint(1, TwoColors.Color.BLUE));
   }
 
-  /** The row lies where the lost program put it, so a fetch by the older one's key would miss it. */
+  /**
+   * The row lies where the lost program put it, so a fetch by the older one's key would miss it.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anOpenMirrorFetchesNothingFromALostProgramsVersion(boolean loads) {
     placeApart(1, 0);
     Mirror mirror =
-        script.await(Mirror.open(space(), 1 << 20, List.of(First.Row.class), script.clients.process));
+        script.await(
+            Mirror.open(space(), 1 << 20, List.of(First.Row.class), script.clients.process));
     afterLostWrite = () -> script.await(mirror.fresh(Duration.ofSeconds(50)));
     loseTheNextDeploy(new OtherKey(), new First.Row(4711));
     others.forEach(node -> node.cannotLoad = it -> !loads && it instanceof OtherKey);

@@ -1,19 +1,19 @@
 package blackboard.sim;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import blackboard.wire.FormatLevel;
-import blackboard.client.deploy.LevelCheck;
-import blackboard.program.Schema;
-import blackboard.program.Layout;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.deploy.LevelCheck;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A writer that does not know what a nested record has gained never erases it by accident. */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -21,6 +20,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The triggers at a key keep their order through a backup, whatever their types. */
@@ -157,7 +157,8 @@ class RestoredOrderTest {
   @EnumSource
   void oneWritesEqualValuesKeepTheirOrderOnceTheirBagHasLostItsMerge(Meanwhile event) {
     Script script =
-        new Script(3, 1, event == Meanwhile.THE_MERGE_COMES_LATER ? new Queue() : new MergedQueue());
+        new Script(
+            3, 1, event == Meanwhile.THE_MERGE_COMES_LATER ? new Queue() : new MergedQueue());
     List<Add> written = new Random(1).longs(30).mapToObj(key -> new Add(key, 1)).toList();
     script.await(script.space.write(written));
     String name = "test";
@@ -172,14 +173,20 @@ class RestoredOrderTest {
     int id = script.await(client.space(name)).spec().id();
     script.await(client.awaitRevision(script.await(script.clients.upgradeJudged(id, new Queue()))));
 
-    AsyncSpace plain = script.await(new SimClients("late", script.world, script.cluster).operator().space(name));
-    assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount")))).isEqualTo(written);
+    AsyncSpace plain =
+        script.await(new SimClients("late", script.world, script.cluster).operator().space(name));
+    assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount"))))
+        .isEqualTo(written);
   }
 
   private static void cancelATake(Script script, Add tuple) {
-    Runnable mend = script.world.network().cut(
-        script.cluster.nodes().stream().map(SimNode::address).toList(),
-        List.of(script.clients.process.address()));
+    Runnable mend =
+        script
+            .world
+            .network()
+            .cut(
+                script.cluster.nodes().stream().map(SimNode::address).toList(),
+                List.of(script.clients.process.address()));
     var take = script.space.take(Match.of(Add.class).at(tuple.key));
     script.runFor(Duration.ofMillis(100).toNanos());
     take.cancel(true);
@@ -206,7 +213,8 @@ class RestoredOrderTest {
     script.runFor(Duration.ofSeconds(1).toNanos());
 
     AsyncSpace plain = script.deploy(new QueueInRuns());
-    assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount")))).isEqualTo(written);
+    assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount"))))
+        .isEqualTo(written);
   }
 
   private static AsyncSpace copy(Script script, int tuples, int partitions) {

@@ -27,7 +27,8 @@ public final class BackupParts {
                       bytes,
                       Optional.empty(),
                       OptionalLong.empty(),
-                      Content.Leasing.NONE, 0))
+                      Content.Leasing.NONE,
+                      0))
               .toList();
       case BackupFile.WaitingWrite(List<Tuple> tuples) ->
           tuples.stream()

@@ -1,11 +1,11 @@
 package blackboard.client.deploy;
 
-import blackboard.program.Layout;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;
+import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;

@@ -140,7 +140,8 @@ public final class Unparking {
         })
         .thenCompose(_ ->
             everywhere(
-                candidates, (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
+                candidates,
+                (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
   }
 
   private interface Part {

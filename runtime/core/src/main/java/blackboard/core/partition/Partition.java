@@ -121,6 +121,7 @@ public final class Partition implements Machine {
 
   /** The spec of the revision that its committed state has last run. Readers look at it. */
   private volatile @Nullable SpaceSpec running;
+
   private volatile long storedBytes;
   private @Nullable JitWarmup practice;
   private long earlierBusyNanos;

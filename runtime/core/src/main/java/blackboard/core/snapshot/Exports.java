@@ -1,12 +1,11 @@
 package blackboard.core.snapshot;
 
-import blackboard.wire.FormatChange;
-import blackboard.core.engine.tuples.Context;
-import blackboard.core.engine.tuples.Arrival;
-import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Arrival;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -21,6 +20,7 @@ import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.core.verbs.Returns;
 import blackboard.core.verbs.Search;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
@@ -116,7 +116,8 @@ public final class Exports {
             .filter(types::contains)
             .mapToObj(Trees::tuples)
             .toList();
-    Optional<Content.Cursor> pastTakes = after.filter(last -> last.tree() != Trees.SESSIONS && last.tree() != Trees.META);
+    Optional<Content.Cursor> pastTakes =
+        after.filter(last -> last.tree() != Trees.SESSIONS && last.tree() != Trees.META);
     Optional<Content.Cursor> inTuples = pastTakes.filter(last -> last.tree() != Trees.INBOX);
     if (live && pastTakes.isEmpty()) {
       long from = after.map(last -> last.position().row() + 1).orElse(0L);

@@ -10,8 +10,8 @@ import blackboard.wire.space.Key;
 import java.util.ArrayList;
 
 /**
- * Numbers the tuples of a bag that has lost its merge in the order of their arrival. A sorted index takes a row's
- * number for its age, and {@link Regrouping} has drawn those key by key.
+ * Numbers the tuples of a bag that has lost its merge in the order of their arrival. A sorted index
+ * takes a row's number for its age, and {@link Regrouping} has drawn those key by key.
  */
 record ArrivalQueue(Context context, int type) {
   private static final Codec<Key> KEYS = Codec.of(Key.class);

@@ -1,13 +1,10 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.Position;
-import java.util.function.Predicate;
-import java.util.Optional;
-import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.progress.Phase;
@@ -16,10 +13,13 @@ import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.wire.RefusalCode;
 import blackboard.wire.space.Found;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A leader's answers to those who want to see into it, between two batches. */
 public record LeaderInspection(

@@ -1,7 +1,5 @@
 package blackboard.core.verbs;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -11,6 +9,8 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds the tuples that a program would look for elsewhere than where they lie. */
 public final class Misplaced {

@@ -1,11 +1,9 @@
 package blackboard.core.verbs;
 
-import java.util.function.LongSupplier;
-import blackboard.wire.FormatChange;
-import blackboard.core.engine.tuples.ParkedWrites;
-import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.UserCode;
@@ -13,6 +11,7 @@ import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a writer who leaves added fields out from spoiling a row: by erasing what the records
  * inside it have gained, or with values that the program refuses beside those that stay.
  *
- * <p>Such a write is refused. In runs it is confirmed before it meets its row, and a rule may change
- * that meanwhile, so it is checked again when it does.
+ * <p>Such a write is refused. In runs it is confirmed before it meets its row, and a rule may
+ * change that meanwhile, so it is checked again when it does.
  */
 final class OlderWriters {
   private record Place(Spot spot, long row) {
@@ -131,7 +131,8 @@ final class OlderWriters {
         .or(() -> whyUnreadable(type, row.bytes(), added.complete(row.bytes(), replaced)));
   }
 
-  private static Optional<String> whyUnreadable(@Nullable TupleType type, byte[] written, byte[] whole) {
+  private static Optional<String> whyUnreadable(
+      @Nullable TupleType type, byte[] written, byte[] whole) {
     if (type == null || Arrays.equals(written, whole)) return Optional.empty();
     return UserCode.orElse(
         () -> {

@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.core.store.Store;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -8,6 +7,7 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Row;
+import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import java.util.Optional;

@@ -75,7 +75,8 @@ record UnparkWrites(Context context, Layout.Type type, @Nullable TupleType decla
   private void retry(Write write, TupleType table, Engine engine) {
     Parcel row = write.row();
     if (!table.placeOf(row.bytes()).equals(Optional.of(new Position(row.key(), row.row())))) {
-      String why = "the program has changed, and refuses it or gives it another key; write it again";
+      String why =
+          "the program has changed, and refuses it or gives it another key; write it again";
       OlderWriters.park(row, write.number(), why, context.store, engine.schema());
     } else if (!OlderWriters.parks(row, write::number, context, engine.schema())) {
       Edit.Add.store(row, context, engine);

@@ -1,11 +1,10 @@
 package blackboard.core.snapshot;
 
-import org.junit.jupiter.api.Test;
-import blackboard.core.engine.tuples.ParkedWrites;
-import blackboard.core.engine.tuples.Parcel;
-import blackboard.core.engine.tuples.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.engine.tuples.Failure;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Edit;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

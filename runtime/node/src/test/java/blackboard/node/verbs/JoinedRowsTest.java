@@ -1,29 +1,29 @@
 package blackboard.node.verbs;
 
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.OptionalInt;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.io.IOException;
-import blackboard.client.Restore;
-import blackboard.client.Backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
+import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.node.data.TupleJson;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -178,7 +178,8 @@ class JoinedRowsTest {
     assertThat(space.parked(9).tasks()).containsExactly(parked);
 
     Backup.save(embedded.client(), space.spec().name(), folder.resolve("backup"));
-    Restore.from(folder.resolve("backup"), embedded.client(), Optional.of("copy"), OptionalInt.of(3));
+    Restore.from(
+        folder.resolve("backup"), embedded.client(), Optional.of("copy"), OptionalInt.of(3));
     Space copy = embedded.client().space("copy");
     copy.write(new Grown.Limit(1, 2, 20, 1));
     finish(copy);

@@ -17,7 +17,9 @@ public sealed interface Content {
 
   default Content withBytes(byte[] other) {
     return switch (this) {
-      case Stored it -> new Stored(type(), position(), other, it.parked, it.ageMillis, it.leasing, it.arrivalNumber);
+      case Stored it ->
+          new Stored(
+              type(), position(), other, it.parked, it.ageMillis, it.leasing, it.arrivalNumber);
       case WaitingTuple _ -> new WaitingTuple(type(), position(), other);
       case WaitingReturn _ -> new WaitingReturn(type(), position(), other);
       case ParkedWrite it -> new ParkedWrite(type(), position(), other, it.why);
@@ -74,6 +76,7 @@ public sealed interface Content {
       boolean reachedNobody,
       boolean wasRemoved)
       implements Content {}
+
   /** A client's row that could not be joined with the one at its place. */
   @Since(7)
   record ParkedWrite(int type, Position position, byte[] bytes, Parked why) implements Content {}

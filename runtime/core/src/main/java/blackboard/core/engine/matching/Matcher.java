@@ -1,6 +1,5 @@
 package blackboard.core.engine.matching;
 
-import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.reservations.Reservations;
@@ -9,6 +8,7 @@ import blackboard.core.engine.scheduling.Blocked;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.scheduling.UnindexedWaiters;
 import blackboard.core.engine.tuples.Ages;
+import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.Audience;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -309,7 +309,9 @@ public final class Matcher {
       context.trace(time -> new TraceEvent.Waited(time, new Tuple(type, bytes)));
       blocked.drop(type, high, low, row);
       var tuple = new Parcel(type, high, low, row, bytes);
-      if (role.type().merge() != null && !ParkedArrivals.mayBeAt(row) && !store.contains(Trees.arrived(type), high, low, row)) {
+      if (role.type().merge() != null
+          && !ParkedArrivals.mayBeAt(row)
+          && !store.contains(Trees.arrived(type), high, low, row)) {
         // It may have been taken in the batch in which it arrived.
         newArrivals.add(tuple);
       }
@@ -367,7 +369,8 @@ public final class Matcher {
       }
     } else if (rule.isTimed()) {
       byte[] arrived = store.get(Trees.arrived(task.type()), task.high, task.low, task.row);
-      if (arrived == null || due(rule, trigger, Arrival.decode(arrived).millis()) != task.dueMillis) {
+      if (arrived == null
+          || due(rule, trigger, Arrival.decode(arrived).millis()) != task.dueMillis) {
         return false;
       }
     }
@@ -392,7 +395,8 @@ public final class Matcher {
     Object trigger = rule.trigger().codec().decode(stored.bytes());
     byte[] arrived =
         store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
-    return due(rule, trigger, arrived == null ? context.clockMillis : Arrival.decode(arrived).millis());
+    return due(
+        rule, trigger, arrived == null ? context.clockMillis : Arrival.decode(arrived).millis());
   }
 
   public void wake(Spot spot) {

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Numbers the tuples that start to wait in merged bags, for the day when a bag loses its merge. Most
- * are consumed at once, so a number is stored only if its tuple outlasts the batch.
+ * Numbers the tuples that start to wait in merged bags, for the day when a bag loses its merge.
+ * Most are consumed at once, so a number is stored only if its tuple outlasts the batch.
  */
 final class NewArrivals {
   private record Place(int type, long high, long low, long row, long number) {}

@@ -108,6 +108,7 @@ public final class Trees {
 
   /** Also in {@link #META}, from level 7 on, at (this, 0, take): a keyed take, until confirmed. */
   public static final long META_UNCONFIRMED = 178;
+
   /** Also in {@link #META}, from level 7 on, at (this, type, number): {@link ParkedWrites}. */
   public static final long META_PARKED_WRITES = 160;
 
