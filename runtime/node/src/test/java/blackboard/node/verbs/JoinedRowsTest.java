@@ -42,7 +42,7 @@ class JoinedRowsTest {
 
     record Address(String town) {}
 
-    record User(long id, Address address) {}
+    record User(long id, Old.Address address) {}
 
     @Override
     public void define(Rules rules) {
@@ -68,7 +68,7 @@ class JoinedRowsTest {
 
     record Address(String town, long floor) {}
 
-    record User(long id, Address address) {}
+    record User(long id, Grown.Address address) {}
 
     @Override
     public void define(Rules rules) {
