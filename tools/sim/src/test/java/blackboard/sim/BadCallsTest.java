@@ -128,14 +128,9 @@ class BadCallsTest {
             new byte[1],
             new byte[1],
             List.of());
-    for (ControlRequest request : List.of(new ControlRequest.GetReceipt(huge.token()), huge)) {
-      control.send(
-          new Envelope.ToLeader(
-              1,
-              script.clusterId(),
-              Group.CONTROL,
-              Codec.of(ControlRequest.class).encode(request)));
-    }
+    var never = new RequestId.Moment(script.cluster.map().orElseThrow().term(), Long.MAX_VALUE);
+    byte[] dated = Codec.of(ControlRequest.class).encode(new ControlRequest.Dated(never, huge));
+    control.send(new Envelope.ToLeader(1, script.clusterId(), Group.CONTROL, dated));
     Line line = line(script, 0);
     var write =
         new Request.Write(
