@@ -104,6 +104,19 @@ class KeptFieldsTest {
   }
 
   @Test
+  void aRuleCanBePausedBeforeTheRollbackBringsItBack() {
+    Space space = upgradedFrom(new Transfers());
+    String name = space.spec().name();
+    space.write(ANN, BO, new Pay(1, 2, 30));
+
+    cluster.pauseRule(name, "pay", true);
+    cluster.rollback(name, OptionalInt.empty(), RollbackOption.KEEP_FIELDS);
+
+    assertAccounts(space, 100, 70);
+    assertThatThrownBy(() -> cluster.pauseRule(name, "lend", true)).hasMessageContaining("no rule");
+  }
+
+  @Test
   void itDoesNotAskAboutRulesThatSeeOneRecord() {
     Space space = upgradedFrom(new Deposits());
     space.write(ANN, BO);
