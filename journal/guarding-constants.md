@@ -20,7 +20,8 @@ Nothing is shared but read-only tables, so partitions need no lock, and a batch 
 - The list of what the JDK changes (`Mutators`) was checked against every allowed method with an array, a buffer, an `Appendable` or a generator among its parameters.
 - `HiddenState` stays, at two thirds of its size, to refuse the plain cases in `deploy`.
 
-**Cost.** Meridian has no changeable constant, so its code has no guard. One rule's body, best of 12 rounds, on a busy machine:
+**Cost.** Meridian has no changeable constant, so it has no guard on a store or a collection. The relay of `scripts/tiny-tasks.sh` has two, both in a constructor that only `define` calls.
+A program with such constants loads twice, which took the relay about 0.1 s. One rule's body, best of 12 rounds, on a busy machine:
 
 | The body | 0.6.0 | Guarded |
 |---|--:|--:|
@@ -35,6 +36,8 @@ Nothing is shared but read-only tables, so partitions need no lock, and a batch 
 **What failed.** The first guard for arrays filtered by length, and then asked a hash table. An own array as long as a constant took 50 µs in the second row, since the loop lost its vectors.
 Two slots for each length made the test one that the compiler moves out of the loop. With three constants of one length, a store to another such array still costs about 5 ns.
 Asking `Proxy` for its class at each view cost 120 ns, where a kept constructor costs 40.
+
+At first a program with constants no longer shared its classes among spaces, so each deploy of one jar began on cold code. `Constants` now keeps the objects of each `define`.
 
 **Identities.** The same rewriting turns `hashCode` and `toString` to `Identities`. A constant hash for every plain object would have made hash tables of them quadratic, so it applies only while the program itself asks.
 `deploy` still compares the keys with those of a copy that hashes as plain Java does, since clients compute them so.

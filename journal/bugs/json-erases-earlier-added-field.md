@@ -19,3 +19,5 @@ Filling the gap from a read races with other writers. Marking it by an overlong 
 Every codec reads it as the default, so it passes through batches, appends, inboxes and backups unchanged. `AddedFields` fills it in where the tuple meets the stored one, and a merge that would erase the value parks the arrival.
 Each stored tuple of a type with added fields now costs a scan of its bytes. `SkippedFieldsTest` is the test.
 The refusal stays before `cluster finalize`, and for gaps that have no such zero: floats, bytes, times, decimals, UUIDs, arrays, and the fields of nested records.
+A mark for those was weighed again for 0.7.0, and not built. Times, decimals and arrays begin with a varint, and a float could use a NaN, but a byte and a nested field have no spare encoding.
+A whole fix needs the skipped places beside the tuple: in the write, the inbox, a parked arrival and a backup.

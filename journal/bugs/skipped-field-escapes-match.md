@@ -15,6 +15,6 @@ A trial on an embedded node did not show that. While the tuple was parked, no ta
 
 A second model read the code again, and found a narrower case. A retry into a merge removes the mark. But if the bag has lost its merge, `Changes.retry` frees the tuple where it lies, with the mark.
 An ordinary take still gets it, since `Search.narrowTo` accepts decoded defaults. Two checks go by the bytes alone: `Takes.tooWide`, for a take with an idempotency key, and `TupleType.wouldLoseData`, after a rollback.
-Those should keep the tuple from a record that lacks the skipped field. Nothing is lost. Neither case has been run, so the known issue has no test. `hasDataAfter` could fill the defaults in first.
+Those kept the tuple from a record that lacks the skipped field, as a test with a rollback then showed. `hasDataAfter` now fills the defaults in first.
 
-**Test.** `SkippedFieldsTest.aParkedArrivalMatchesTheDefaultsOfItsSkippedFields`.
+**Test.** `SkippedFieldsTest.aParkedArrivalMatchesTheDefaultsOfItsSkippedFields`, and `aSkippedFieldIsNoDataThatAnOlderTakerWouldLose`.

@@ -214,13 +214,13 @@ public final class AddedFields {
 
   /** Whether a tuple has more than defaults, which are zeros, after its first fields. */
   public boolean hasDataAfter(int fields, byte[] tuple) {
-    byte[] rest = after(fields, tuple);
+    byte[] rest = after(fields, filled(tuple, null));
     return !Arrays.equals(rest, new byte[rest.length]);
   }
 
   /** Whether a tuple has more than the default at one place. */
   boolean hasDataAt(int place, byte[] tuple) {
-    byte[] value = field(place, tuple);
+    byte[] value = field(place, filled(tuple, null));
     return !Arrays.equals(value, new byte[value.length]);
   }
 

@@ -71,7 +71,7 @@ public final class Merges {
   private static byte[] unmerged(
       AddedFields added, TupleType type, byte[] result, byte[] waiting, byte[] arrived) {
     byte[] kept = added.after(type.storedFields().count(), waiting);
-    byte[] brought = added.after(type.storedFields().count(), arrived);
+    byte[] brought = added.after(type.storedFields().count(), added.filled(arrived, null));
     boolean anyData = type.wouldLoseData(waiting) || type.wouldLoseData(arrived);
     if (anyData && kept.length > 0 && brought.length > 0) {
       throw new IllegalStateException(

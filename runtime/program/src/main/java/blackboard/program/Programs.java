@@ -6,6 +6,7 @@ import blackboard.program.budget.HeapGauge;
 import blackboard.program.budget.Watchdog;
 import blackboard.program.bytecode.JdkClasses;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.constants.Constants;
 import blackboard.program.constants.GuardedLoader;
 import blackboard.program.error.ProgramException;
 import blackboard.program.purity.IdentityHashes;
@@ -37,9 +38,10 @@ public final class Programs {
    * @throws ProgramException if it cannot be deployed, with the file, line and cause
    */
   public static Schema load(byte[] jar, @Nullable Layout previous) {
-    return LoadedClasses.find(jar)
-        .map(main -> define(main, previous))
-        .orElseGet(() -> loadAnew(jar, previous));
+    return Constants.duringSetup(() ->
+        LoadedClasses.find(jar)
+            .map(main -> defineAndFreeze(main, previous).schema)
+            .orElseGet(() -> loadAnew(jar, previous)));
   }
 
   /**
@@ -121,14 +123,21 @@ public final class Programs {
     var guarded = new HashSet<ClassDesc>();
     while (true) {
       Class<?> main = loadClasses(code, () -> Rewriter.insert(code, guarded, HeapGauge.IS_SMALL));
-      var loader = (GuardedLoader) main.getClassLoader();
-      Schema schema = define(main, previous);
-      Set<ClassDesc> found = start(() -> loader.constants.freeze(loader.loadedClasses(), schema));
-      if (!guarded.addAll(found)) {
-        if (guarded.isEmpty()) LoadedClasses.offer(jar, code, main);
-        return schema;
+      Defined defined = defineAndFreeze(main, previous);
+      if (!guarded.addAll(defined.constants)) {
+        LoadedClasses.offer(jar, code, main);
+        return defined.schema;
       }
     }
+  }
+
+  /** With the types of its changeable constants. */
+  private record Defined(Schema schema, Set<ClassDesc> constants) {}
+
+  private static Defined defineAndFreeze(Class<?> main, @Nullable Layout previous) {
+    var loader = (GuardedLoader) main.getClassLoader();
+    Schema schema = define(main, previous);
+    return new Defined(schema, start(() -> loader.constants.freeze(loader.loadedClasses(), schema)));
   }
 
   private static Class<?> loadClasses(ProgramCode code, Supplier<Map<String, byte[]>> rewritten) {

@@ -129,6 +129,33 @@ class SkippedFieldsTest {
     assertThat(space.readAll(Match.of(Grown.Bid.class).where("limit", 128L))).isEmpty();
   }
 
+  public static class Bids implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Grown.Bid.class, rules.hashed(Long.class), Grown.Bid::id);
+    }
+  }
+
+  public static class OldBids implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Old.Bid.class, rules.hashed(Long.class), Old.Bid::id);
+    }
+  }
+
+  @Test
+  void aSkippedFieldIsNoDataThatAnOlderTakerWouldLose() {
+    Space space = grown(embedded, false);
+    space.write(new Grown.Bid(1, 5, "Ann", -1));
+    write(space, "Bid", "[{'id': 1, 'price': 0}]");
+    assertThat(space.parked(1).total()).isOne();
+    embedded.deploy(space.spec().name(), new Bids(), Deployment.DEFAULT);
+    space.retryAll();
+
+    Space old = embedded.deploy(space.spec().name(), new OldBids(), Deployment.DEFAULT);
+    assertThat(old.take(Match.of(Old.Bid.class))).contains(new Old.Bid(1));
+  }
+
   private static Space grown(Embedded node, boolean inRuns) {
     String name = node.deploy(inRuns ? new OldInRuns() : new Old()).spec().name();
     return node.deploy(name, inRuns ? new GrownInRuns() : new Grown(), Deployment.DEFAULT);

@@ -42,14 +42,14 @@ final class Survey {
       };
 
   final List<Object> changeable = new ArrayList<>();
-  private final Constants constants;
+  private final IdentityHashMap<Object, List<Object>> hiddenParts;
   private final ArrayDeque<Found> unread = new ArrayDeque<>();
   private final Set<Object> ofProgram = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Object> ofRuntime = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** Starts from the static fields of a program's classes, and from the runtime's objects. */
-  Survey(Constants constants, List<Class<?>> classes, Object root) {
-    this.constants = constants;
+  Survey(IdentityHashMap<Object, List<Object>> hiddenParts, List<Class<?>> classes, Object root) {
+    this.hiddenParts = hiddenParts;
     reach(root, false);
     for (Class<?> type : classes) {
       for (Field field : declaredBy(type, true)) {
@@ -96,7 +96,7 @@ final class Survey {
 
   private void forEachPart(Object object, Consumer<@Nullable Object> action) {
     FIELDS.get(object.getClass()).forEach(field -> action.accept(valueOf(field, object)));
-    constants.partsOf(object).forEach(action);
+    hiddenParts.getOrDefault(object, List.of()).forEach(action);
     // A collection that a program has built from scratch may have no end, but it has fields.
     if (JdkObjects.isFromScratch(object)) return;
     try {

@@ -259,6 +259,19 @@ class ConstantsTest {
         .doesNotContain("copyIfConstant");
   }
 
+  @Test
+  void spacesThatShareClassesEachHaveTheirConstants() {
+    byte[] jar =
+        Sources.rule(folder, "", "int[] count = {0};", "Stream.of(count).forEach(it -> it[0]++);");
+    Schema first = Programs.load(jar, null);
+    Schema second = Programs.load(jar, null);
+
+    assertThat(second.program().getClass()).isSameAs(first.program().getClass());
+    for (Schema schema : List.of(first, second)) {
+      assertThatThrownBy(() -> Sources.run(schema)).hasMessageContaining("outside the rule");
+    }
+  }
+
   private String codeOf(String members, String body) {
     Schema schema = Programs.load(Sources.rule(folder, members, "", body), null);
     var loader = (ProgramLoader) schema.program().getClass().getClassLoader();
