@@ -137,7 +137,8 @@ public final class Programs {
   private static Defined defineAndFreeze(Class<?> main, @Nullable Layout previous) {
     var loader = (GuardedLoader) main.getClassLoader();
     Schema schema = define(main, previous);
-    return new Defined(schema, start(() -> loader.constants.freeze(loader.loadedClasses(), schema)));
+    return new Defined(
+        schema, start(() -> loader.constants.freeze(loader.loadedClasses(), schema)));
   }
 
   private static Class<?> loadClasses(ProgramCode code, Supplier<Map<String, byte[]>> rewritten) {
