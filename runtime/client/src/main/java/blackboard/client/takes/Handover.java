@@ -48,7 +48,7 @@ public final class Handover<T> implements OpenTakes.Undecided {
   private final OpenSpace space;
   private final int type;
   private final Retake retake;
-  private final Taking.Outcome outcome;
+  private final TakeOutcome outcome;
   private final boolean keyed;
   private final List<Leased<T>> tuples = new ArrayList<>();
 
@@ -78,7 +78,7 @@ public final class Handover<T> implements OpenTakes.Undecided {
   /** Completes once the partition knows what was kept, or need not. */
   final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
-  Handover(OpenSpace space, int type, Taking.Outcome outcome, boolean keyed, Retake retake) {
+  Handover(OpenSpace space, int type, TakeOutcome outcome, boolean keyed, Retake retake) {
     this.retake = retake;
     this.space = space;
     this.type = type;

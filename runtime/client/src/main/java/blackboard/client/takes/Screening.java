@@ -63,7 +63,7 @@ record Screening(
   }
 
   /** It never fails, since a repeat must still ask for what its first attempt took. */
-  CompletableFuture<Verdict> of(int partition, Taking.Order order) {
+  CompletableFuture<Verdict> of(int partition, TakeOrder order) {
     return Futures.guarded(
             () -> {
               boolean holdsEnum = typing.types().bind(match).type().holdsEnum();
@@ -80,7 +80,7 @@ record Screening(
   }
 
   private CompletableFuture<Verdict> of(
-      int partition, Taking.Order order, Types types, int lastRevision) {
+      int partition, TakeOrder order, Types types, int lastRevision) {
     Types.Binding binding = types.bind(match);
     Layout.Type stored = types.schema.layout().types().get(binding.type().id());
     boolean lacksConstant =
@@ -106,7 +106,7 @@ record Screening(
   }
 
   /** In an order, a take that named several could pass over what has replaced the first. */
-  private static Verdict judge(List<Found> found, Decoding.Decoded<?> decoded, Taking.Order order) {
+  private static Verdict judge(List<Found> found, Decoding.Decoded<?> decoded, TakeOrder order) {
     return Verdict.naming(
         fitting(found, decoded).stream()
             .limit(order.search().order().isPresent() ? 1 : found.size())

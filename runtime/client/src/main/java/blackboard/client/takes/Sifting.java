@@ -30,7 +30,7 @@ final class Sifting {
   /** It finds nothing once {@code caller} is done. */
   Sifting(
       OpenSpace space,
-      Taking.Order order,
+      TakeOrder order,
       CompletableFuture<?> caller,
       Function<List<Found>, CompletableFuture<List<Found>>> fitting) {
     this.space = space;

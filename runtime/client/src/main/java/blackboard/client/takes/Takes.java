@@ -108,7 +108,7 @@ public record Takes<T extends Record>(
           if (lease.isPresent() && leaseMillis < 1) {
             throw new Refused(Reason.INVALID, "a lease lasts at least a millisecond");
           }
-          Function<Types, Map.Entry<Types, Taking.Order>> ordering =
+          Function<Types, Map.Entry<Types, TakeOrder>> ordering =
               types -> Map.entry(types, order(types, most, leaseMillis, wait));
           Function<Types, TakeCall> calling = types -> new TakeCall(types, wait, caller, give);
           return Futures.either(
@@ -141,14 +141,14 @@ public record Takes<T extends Record>(
         List.of(under));
   }
 
-  private Taking.Order order(Types types, int most, long leaseMillis, Duration wait) {
+  private TakeOrder order(Types types, int most, long leaseMillis, Duration wait) {
     CallContext.requireCount(most);
     ResolvedMatch search = types.search(match);
     int fields =
         typing.followsUpgrades(match) ? Fit.ALL_FIELDS : types.bind(match).stored().count();
     int mostBytes =
         space.room.pageBytes() / (keyed && space.room.isBounded() ? keyedShare(types) : 1);
-    return new Taking.Order(
+    return new TakeOrder(
         types.spec.revision(),
         search,
         most,
@@ -157,7 +157,7 @@ public record Takes<T extends Record>(
         new Fit(fields),
         Optional.empty(),
         types.schema.inRuns(),
-        Taking.Order.needsSnapshot(types, match, search),
+        TakeOrder.needsSnapshot(types, match, search),
         CallContext.millis(wait),
         space.timeoutMillis);
   }
@@ -185,7 +185,7 @@ public record Takes<T extends Record>(
       patienceMillis = CallContext.millis(wait) + space.timeoutMillis;
     }
 
-    CompletableFuture<Boolean> take(Taking.Order order) {
+    CompletableFuture<Boolean> take(TakeOrder order) {
       // A repeat must get what its first attempt took, even if a limit has come since.
       var begun =
           keyed
@@ -194,18 +194,18 @@ public record Takes<T extends Record>(
       return begun.thenCompose(outcome -> receive(order, outcome));
     }
 
-    private CompletableFuture<Taking.Outcome> unlessEmptyAndForbidden(Taking.Outcome outcome) {
+    private CompletableFuture<TakeOutcome> unlessEmptyAndForbidden(TakeOutcome outcome) {
       return outcome.tuples().isEmpty()
           ? typing.requireNoLimitOnTakes(types).thenApply(_ -> outcome)
           : completedFuture(outcome);
     }
 
     /** For a call that only the program of its first attempt accepts. On the loop thread. */
-    CompletableFuture<Boolean> repeat(Taking.Order order, Replay replay) {
+    CompletableFuture<Boolean> repeat(TakeOrder order, Replay replay) {
       return run(order, Optional.of(replay)).thenCompose(outcome -> receive(order, outcome));
     }
 
-    private CompletableFuture<Boolean> receive(Taking.Order order, Taking.Outcome outcome) {
+    private CompletableFuture<Boolean> receive(TakeOrder order, TakeOutcome outcome) {
       return receive(
           order,
           outcome,
@@ -214,8 +214,8 @@ public record Takes<T extends Record>(
 
     /** The function goes on with the call if the record has refused all that was taken. */
     private CompletableFuture<Boolean> receive(
-        Taking.Order order,
-        Taking.Outcome outcome,
+        TakeOrder order,
+        TakeOutcome outcome,
         Function<String, CompletableFuture<Boolean>> goOn) {
       Handover<T> handover = handover(order, outcome);
       var decoded = keyed ? decodeKeyed(order, outcome.tuples()) : decode(order, outcome.tuples());
@@ -227,13 +227,13 @@ public record Takes<T extends Record>(
     }
 
     /** A keyed call hands over all its tuples or none. */
-    private Decoding.Decoded<T> inOrder(Decoding.Decoded<T> decoded, Taking.Outcome outcome) {
+    private Decoding.Decoded<T> inOrder(Decoding.Decoded<T> decoded, TakeOutcome outcome) {
       return keyed || decoded.refused().isEmpty() || !decoded.type().isLeasedInOrder()
           ? decoded
           : Decoding.keepingOrder(decoded, outcome.found());
     }
 
-    private Handover<T> handover(Taking.Order order, Taking.Outcome outcome) {
+    private Handover<T> handover(TakeOrder order, TakeOutcome outcome) {
       return new Handover<>(
           space.open,
           order.search().filter().type(),
@@ -245,7 +245,7 @@ public record Takes<T extends Record>(
     }
 
     /** It charges no room, since the reply that has these tuples is charged. */
-    private CompletableFuture<Handover<?>> takeAgain(Taking.Order order) {
+    private CompletableFuture<Handover<?>> takeAgain(TakeOrder order) {
       var result = new CompletableFuture<Handover<?>>();
       OpenSpace open = space.open;
       open.client.takes.start(
@@ -253,8 +253,7 @@ public record Takes<T extends Record>(
           () ->
               open.client
                   .onLoop(() ->
-                      new Taking(open, order, Optional.empty(), ReplyRoom.UNBOUNDED, result)
-                          .run(CompletableFuture::completedFuture))
+                      new Taking(open, order, Optional.empty(), ReplyRoom.UNBOUNDED, result, Taking.Helpers.NONE).run())
                   .thenCompose(outcome -> {
                     Handover<T> again = handover(order, outcome);
                     if (!result.complete(again)) again.keep(0);
@@ -263,7 +262,7 @@ public record Takes<T extends Record>(
       return result;
     }
 
-    private CompletableFuture<Taking.Outcome> begin(Taking.Order order) {
+    private CompletableFuture<TakeOutcome> begin(TakeOrder order) {
       Optional<IdempotentCall> call = keyedCall(order.waitMillis() + order.timeoutMillis());
       if (call.isEmpty()) return space.settingOut(() -> run(order, Optional.empty()));
       return call.get()
@@ -278,20 +277,18 @@ public record Takes<T extends Record>(
               (replay, _) -> run(order, Optional.of(replay)));
     }
 
-    private CompletableFuture<Taking.Outcome> run(Taking.Order order, Optional<Replay> replay) {
+    private CompletableFuture<TakeOutcome> run(TakeOrder order, Optional<Replay> replay) {
       orderedMillis = space.open.partitions.millis();
       Optional<Screening> screening =
           replay
               .filter(_ -> !typing.followsUpgrades(match))
               .map(_ -> new Screening(space.open, typing, match, tuples -> decode(order, tuples)));
-      return new Taking(space.open, order, replay, space.room, caller)
-          .screenedBy(screening)
-          .leavingTo(left -> giveBack(order, left))
-          .run(this::update);
+      var helpers = new Taking.Helpers(this::update, screening, Optional.of(left -> giveBack(order, left)));
+ return new Taking(space.open, order, replay, space.room, caller, helpers).run();
     }
 
     /** For an attempt that the call has left behind. */
-    private void giveBack(Taking.Order order, CompletableFuture<Taking.Outcome> left) {
+    private void giveBack(TakeOrder order, CompletableFuture<TakeOutcome> left) {
       space.open.client.takes.start(
           new CompletableFuture<>(),
           () ->
@@ -302,21 +299,21 @@ public record Takes<T extends Record>(
               }));
     }
 
-    private CompletableFuture<Taking.Order> update(Taking.Order order) {
+    private CompletableFuture<TakeOrder> update(TakeOrder order) {
       return typing.unlessOutdated(
           types,
           completedFuture(order),
           () -> typing.typed(newer -> completedFuture(order.under(newer, match))));
     }
 
-    private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {
+    private CompletableFuture<Decoding.Decoded<T>> decode(TakeOrder order, List<byte[]> tuples) {
       return Futures.guarded(() -> typing.decodeWhole(match, tuples, space.room))
           .thenApply(it -> losingNothing(it, order, tuples));
     }
 
     /** The tuples cannot go back, and a deploy may have left out their type or a field since. */
     private CompletableFuture<Decoding.Decoded<T>> decodeKeyed(
-        Taking.Order order, List<byte[]> tuples) {
+        TakeOrder order, List<byte[]> tuples) {
       var present = decode(order, tuples);
       Supplier<CompletableFuture<Decoding.Decoded<T>>> earlier =
           () ->
@@ -334,7 +331,7 @@ public record Takes<T extends Record>(
 
     /** With the call's own program, or else the newest that can hold the tuples. */
     private CompletableFuture<Optional<Decoding.Decoded<T>>> decodeAsEarlier(
-        Taking.Order order, List<byte[]> tuples) {
+        TakeOrder order, List<byte[]> tuples) {
       ClientContext client = space.open.client;
       return CompletableFuture.supplyAsync(
               () -> firstWhole(List.of(types), order, tuples), client.background)
@@ -349,7 +346,7 @@ public record Takes<T extends Record>(
     }
 
     private Optional<Decoding.Decoded<T>> firstWhole(
-        List<Types> programs, Taking.Order order, List<byte[]> tuples) {
+        List<Types> programs, TakeOrder order, List<byte[]> tuples) {
       return programs.stream()
           .flatMap(program ->
               PastPrograms.ifAccepted(() -> Decoding.now(program, match, tuples, space.room))
@@ -364,7 +361,7 @@ public record Takes<T extends Record>(
     }
 
     private Decoding.Decoded<T> losingNothing(
-        Decoding.Decoded<T> decoded, Taking.Order order, List<byte[]> tuples) {
+        Decoding.Decoded<T> decoded, TakeOrder order, List<byte[]> tuples) {
       return Decoding.losingNothing(
           decoded, tuples, tooWide(types, decoded.type(), order.fit().fields()));
     }
@@ -401,7 +398,7 @@ public record Takes<T extends Record>(
     /**
      * Tries the record on the next tuples without taking them, which would cost two commits each.
      */
-    private CompletableFuture<Boolean> passOver(Taking.Order order, int partition, String why) {
+    private CompletableFuture<Boolean> passOver(TakeOrder order, int partition, String why) {
       if (order.fit().refusedCount() > MAX_REFUSED) {
         return new Picking(order, why).look();
       }
@@ -422,12 +419,12 @@ public record Takes<T extends Record>(
     private final class Picking {
       private final Partitions partitions = space.open.partitions;
       private final CompletableFuture<Boolean> result = new CompletableFuture<>();
-      private final Taking.Order order;
+      private final TakeOrder order;
       private final String why;
       private final long waitEndMillis;
       private long retryEndMillis = Long.MAX_VALUE;
 
-      Picking(Taking.Order order, String why) {
+      Picking(TakeOrder order, String why) {
         this.order = order;
         this.why = why;
         waitEndMillis = orderedMillis + order.waitMillis();
@@ -444,7 +441,7 @@ public record Takes<T extends Record>(
         if (caller.isDone()) {
           result.complete(true);
         } else if (!finds.fitting().isEmpty()) {
-          Taking.Order only =
+          TakeOrder only =
               order.only(
                   finds.partition(), finds.fitting(), order.mostBytes(), order.timeoutMillis());
           Futures.then(begin(only), result, outcome -> settle(only, outcome));
@@ -457,7 +454,7 @@ public record Takes<T extends Record>(
         }
       }
 
-      private void settle(Taking.Order only, Taking.Outcome outcome) {
+      private void settle(TakeOrder only, TakeOutcome outcome) {
         long now = partitions.millis();
         retryEndMillis =
             Math.min(retryEndMillis, Math.max(now, waitEndMillis) + order.timeoutMillis());
@@ -479,7 +476,7 @@ public record Takes<T extends Record>(
       }
     }
 
-    private CompletableFuture<List<Found>> fitting(Taking.Order order, List<Found> found) {
+    private CompletableFuture<List<Found>> fitting(TakeOrder order, List<Found> found) {
       return decode(order, found.stream().map(Found::bytes).toList())
           .thenApply(decoded -> Screening.fitting(found, decoded));
     }

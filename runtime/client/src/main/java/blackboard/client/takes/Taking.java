@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * reply, instead of taking a second tuple elsewhere.
  */
 final class Taking {
-  private static final Outcome NOTHING = new Outcome(NONE, new Reply.Handed(0, List.of()));
+  private static final TakeOutcome NOTHING = new TakeOutcome(NONE, new Reply.Handed(0, List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
   private static final long WAITING_LOOK_MILLIS = 1000;
@@ -65,162 +65,71 @@ final class Taking {
   /** A task can make a tuple that is more than a small node accepts in one call. */
   private static final int LARGE_TUPLE_BYTES = 1 << 20;
 
+
+
   /**
-   * What to take.
+   * What its call does for it.
    *
-   * @param revision of the program that made the search
-   * @param leaseMillis 0 to consume
-   * @param refusal why the caller's record refused a match earlier in the call, if it did
+   * @param update gives an order as the program that the partitions run would make it
+   * @param giveBack lets it leave a silent partition for another, and returns what that one gives
    */
-  record Order(
-      int revision,
-      ResolvedMatch search,
-      int most,
-      int mostBytes,
-      long leaseMillis,
-      Fit fit,
-      Optional<String> refusal,
-      boolean inRuns,
-      boolean needsSnapshot,
-      long waitMillis,
-      long timeoutMillis) {
-    /** At a key, too, the first in an order may be a task's output that is still on its way. */
-    static boolean needsSnapshot(Types types, Match<?> match, ResolvedMatch search) {
-      return types.needsSnapshot(match)
-          || (search.order().isPresent()
-              && search.inOnePartition()
-              && !search.atLeader()
-              && types.spec.partitions() > 1
-              && !types.schema.rules().isEmpty());
+  record Helpers(
+      Function<TakeOrder, CompletableFuture<TakeOrder>> update,
+      Optional<Screening> screening,
+      Optional<Consumer<CompletableFuture<TakeOutcome>>> giveBack) {
+    static final Helpers NONE = new Helpers(CompletableFuture::completedFuture, Optional.empty(), Optional.empty());
+  }
+
+  /** It goes from one to the other with each request, and ends only while it is looking. */
+  private sealed interface State {}
+
+  /** It looks for a match or waits for one, and no request of it can take anything. */
+  private record Looking() implements State {}
+
+  /** This request may have taken tuples, until its reply says. */
+  private record Sent(int partition, RequestId id) implements State {}
+
+  /** What this attempt knows of its call's latest step. */
+  private sealed interface Latest {
+    default long number() {
+      return 0;
     }
 
-    /** The rest of the call, which passes over some more tuples. */
-    Order without(List<Found> tuples, String why, long waitedMillis) {
-      Fit narrower = fit.without(tuples, waitedMillis < waitMillis);
-      return new Order(
-          revision,
-          search.narrowedTo(narrower),
-          most,
-          mostBytes,
-          leaseMillis,
-          narrower,
-          Optional.of(why),
-          inRuns,
-          needsSnapshot,
-          Math.max(0, waitMillis - waitedMillis),
-          timeoutMillis);
-    }
-
-    /** One attempt at some tuples that a partition has shown. It gets those that are unchanged. */
-    Order only(int partition, List<Found> tuples, int bytes, long patienceMillis) {
-      Fit named = Fit.only(fit.fields(), tuples);
-      return anew(search.whole().at(partition), named, bytes, 0, patienceMillis);
-    }
-
-    /** The rest of the call, as if it had passed over nothing. */
-    Order afresh(long leftMillis) {
-      return anew(search.whole(), new Fit(fit.fields()), mostBytes, leftMillis, timeoutMillis);
-    }
-
-    private Order anew(ResolvedMatch where, Fit what, int bytes, long millis, long patienceMillis) {
-      return new Order(
-          revision,
-          where,
-          most,
-          bytes,
-          leaseMillis,
-          what,
-          Optional.empty(),
-          inRuns,
-          needsSnapshot,
-          millis,
-          patienceMillis);
-    }
-
-    boolean namesItsTuples() {
-      return !fit.only().isEmpty();
-    }
-
-    /** The same call under another program, whose keys may differ. */
-    Order under(Types types, Match<?> match) {
-      ResolvedMatch whole = types.search(match);
-      return new Order(
-          types.spec.revision(),
-          search.fit().map(whole::narrowedTo).orElse(whole),
-          most,
-          mostBytes,
-          leaseMillis,
-          fit,
-          refusal,
-          inRuns,
-          needsSnapshot(types, match, whole),
-          waitMillis,
-          timeoutMillis);
+    /** Whether no other attempt can have got further. */
+    default boolean isUpToDate() {
+      return this instanceof Unlogged || this instanceof Own;
     }
   }
 
-  /**
-   * What was taken, and where. Only {@link Reply.Handed} and {@link Reply.Delivered} have tuples.
-   *
-   * @param kept present if a tuple may be too large to go back in a call
-   */
-  record Outcome(int partition, Reply reply, Optional<Partitions.KeptReply> kept) {
-    Outcome(int partition, Reply reply) {
-      this(partition, reply, Optional.empty());
-    }
+  /** Without an idempotency key there is no other attempt. */
+  private record Unlogged() implements Latest {}
 
-    List<byte[]> tuples() {
-      return switch (reply) {
-        case Reply.Handed handed -> handed.tuples().stream().map(Away::bytes).toList();
-        case Reply.Delivered delivered -> delivered.taken().tuples();
-        default -> List.of();
-      };
-    }
+  private record Unasked() implements Latest {}
 
-    long bytes() {
-      return tuples().stream().mapToLong(tuple -> tuple.length).sum();
-    }
+  private record Others(long number) implements Latest {}
 
-    /** For a call without a key, whose reply says where each tuple lay. */
-    List<Found> found() {
-      List<Position> places =
-          reply instanceof Reply.Handed handed
-              ? handed.tuples().stream().map(Away::position).toList()
-              : ((Reply.Delivered) reply).taken().leases().stream().map(Lease::position).toList();
-      List<byte[]> tuples = tuples();
-      return IntStream.range(0, tuples.size())
-          .mapToObj(i -> new Found(places.get(i), tuples.get(i)))
-          .toList();
-    }
-  }
-
-  private record Sent(int partition, RequestId id) {}
+  private record Own(long number, long loggedMillis) implements Latest {}
 
   private final Partitions partitions;
   private final Reads reads;
   private final Hints hints;
   private final Optional<Replay> replay;
   private final ReplyRoom room;
+  private final Helpers helpers;
   private final CompletableFuture<?> caller;
-  private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+  private final CompletableFuture<TakeOutcome> result = new CompletableFuture<>();
   private final LookingRound.Place place = new LookingRound.Place();
   private final long chooser;
   private final long waitEndMillis;
-  private Order order;
-  private Function<Order, CompletableFuture<Order>> update = CompletableFuture::completedFuture;
-  private Optional<Screening> screening = Optional.empty();
-  private Optional<Consumer<CompletableFuture<Outcome>>> giveBack = Optional.empty();
+  private TakeOrder order;
+  private State state = new Looking();
+  private Latest latest;
   private int checkedRevision;
   private int screenedRevision = Request.Taker.ANY_REVISION;
   private boolean needsRun;
 
-  /** Whether the latest step is known, and is this attempt's own. */
-  private boolean isUpToDate;
 
-  private long stepNumber;
-  private long steppedMillis;
   private long retryEndMillis;
-  private @Nullable Sent underWay;
   private int misses;
 
   /** The size of the match that the last attempt had no room for, or 0. */
@@ -229,10 +138,12 @@ final class Taking {
   /** Once {@code caller} is done, nobody waits for the outcome. */
   Taking(
       OpenSpace space,
-      Order order,
+      TakeOrder order,
       Optional<Replay> replay,
       ReplyRoom room,
-      CompletableFuture<?> caller) {
+      CompletableFuture<?> caller,
+ Helpers helpers) {
+    this.helpers = helpers;
     this.room = room;
     this.partitions = space.partitions;
     this.reads = space.reads;
@@ -244,24 +155,13 @@ final class Taking {
     this.waitEndMillis = partitions.millis() + order.waitMillis();
     this.retryEndMillis = waitEndMillis + order.timeoutMillis();
     this.needsRun = order.needsSnapshot();
-    this.isUpToDate = replay.isEmpty();
+    this.latest = replay.isEmpty() ? new Unlogged() : new Unasked();
     this.checkedRevision = order.revision();
   }
 
-  Taking screenedBy(Optional<Screening> given) {
-    screening = given;
-    return this;
-  }
 
-  /** Lets it leave a silent partition for another. The consumer must return what that one gives. */
-  Taking leavingTo(Consumer<CompletableFuture<Outcome>> given) {
-    giveBack = Optional.of(given);
-    return this;
-  }
 
-  /** The function gives an order as the program that the partitions run would make it. */
-  CompletableFuture<Outcome> run(Function<Order, CompletableFuture<Order>> update) {
-    this.update = update;
+  CompletableFuture<TakeOutcome> run() {
     var _ =
         caller.whenComplete((_, _) -> {
           if (!result.isDone()) partitions.network.execute(this::withdraw);
@@ -272,10 +172,11 @@ final class Taking {
   }
 
   private void withdraw() {
-    if (underWay == null) {
-      result.complete(NOTHING);
-    } else {
-      var _ = partitions.withdraw(underWay.partition(), underWay.id(), order.timeoutMillis());
+    switch (state) {
+      case Looking() -> result.complete(NOTHING);
+      case Sent(int partition, RequestId id) -> {
+        var _ = partitions.withdraw(partition, id, order.timeoutMillis());
+      }
     }
   }
 
@@ -302,13 +203,13 @@ final class Taking {
         // A repeat has its result even if the partitions no longer accept the template.
         hint()
             .exceptionallyCompose(failure ->
-                !isUpToDate && Futures.isRefusal(failure, Reason.INVALID)
+                !latest.isUpToDate() && Futures.isRefusal(failure, Reason.INVALID)
                     ? CompletableFuture.completedFuture(OptionalInt.empty())
                     : CompletableFuture.failedFuture(failure)),
         result,
         hint -> {
           // A repeat must not wait before it has learnt how far the first attempt got.
-          if (hint.isPresent() || !isUpToDate) {
+          if (hint.isPresent() || !latest.isUpToDate()) {
             propose(hint.orElse(WAIT));
           } else {
             waitOrGiveUp();
@@ -324,7 +225,7 @@ final class Taking {
       lookUnderNewProgram();
     } else if (left > 0
         && replay.isPresent()
-        && partitions.millis() > steppedMillis + Timings.TAKE_STEP_MILLIS) {
+        && partitions.millis() > (latest instanceof Own own ? own.loggedMillis : 0) + Timings.TAKE_STEP_MILLIS) {
       propose(WAIT);
     } else if (left > 0) {
       Futures.then(
@@ -376,7 +277,7 @@ final class Taking {
   private void lookUnderNewProgram() {
     checkedRevision = partitions.enteredRevision();
     Futures.then(
-        update.apply(order).whenCompleteAsync((_, _) -> {}, partitions.network),
+        helpers.update.apply(order).whenCompleteAsync((_, _) -> {}, partitions.network),
         result,
         updated -> {
           needsRun |= updated.needsSnapshot() && !order.needsSnapshot();
@@ -397,34 +298,33 @@ final class Taking {
     boolean tooEarly = choice >= 0 && needsRun;
     if (caller.isDone()) {
       result.complete(NOTHING);
-    } else if (tooEarly && isUpToDate) {
+    } else if (tooEarly && latest.isUpToDate()) {
       Futures.then(reads.fresh(patience()), result, _ -> afterRun(choice));
     } else if (replay.isEmpty()) {
       follow(new TakeStep(choice, chooser), choice);
     } else {
       byte[] mine = TakeStep.CODEC.encode(new TakeStep(tooEarly ? WAIT : choice, chooser));
       Futures.then(
-          replay.get().advance(stepNumber, mine, patience()),
+          replay.get().advance(latest.number(), mine, patience()),
           result,
-          latest -> {
-            stepNumber = latest.number();
-            steppedMillis = partitions.millis();
-            follow(TakeStep.CODEC.decode(latest.value()), choice);
+          logged -> {
+            TakeStep step = TakeStep.CODEC.decode(logged.value());
+            latest = step.chooser() == chooser ? new Own(logged.number(), partitions.millis()) : new Others(logged.number());
+            follow(step, choice);
           });
     }
   }
 
   /** Unless the step is the one that this attempt wanted, its choice is proposed again. */
   private void follow(TakeStep step, int wanted) {
-    isUpToDate = step.chooser() == chooser;
-    boolean asWanted = isUpToDate && step.choice() == wanted;
+    boolean asWanted = latest.isUpToDate() && step.choice() == wanted;
     if (step.choice() == NONE || caller.isDone()) {
       result.complete(NOTHING);
     } else if (step.choice() == UNFIT) {
       String why = order.refusal().orElse("only tuples that the record cannot hold matched");
       result.completeExceptionally(new Refused(Reason.INVALID, why));
     } else if (step.choice() != WAIT) {
-      take(step.choice(), asWanted ? this::afterMiss : () -> propose(wanted));
+      screen(step.choice(), asWanted ? this::afterMiss : () -> propose(wanted));
     } else if (asWanted) {
       waitOrGiveUp();
     } else {
@@ -432,36 +332,36 @@ final class Taking {
     }
   }
 
-  private void take(int partition, Runnable missed) {
-    if (screening.isEmpty()) {
-      take(partition, order.fit(), missed);
+  private void screen(int partition, Runnable missed) {
+    if (helpers.screening.isEmpty()) {
+      awaitRoom(partition, order.fit(), missed);
       return;
     }
     Futures.then(
-        screening.get().of(partition, order),
+        helpers.screening.get().of(partition, order),
         result,
         verdict -> {
           if (!verdict.refused().isEmpty())
             order = order.without(verdict.refused(), verdict.why(), 0);
           screenedRevision = verdict.lastRevision();
-          take(partition, verdict.fit(order.fit()), missed);
+          awaitRoom(partition, verdict.fit(order.fit()), missed);
         });
   }
 
-  private void take(int partition, Fit fit, Runnable missed) {
+  private void awaitRoom(int partition, Fit fit, Runnable missed) {
     int mostBytes = room.offerForTake(nextBytes, order.mostBytes());
     if (mostBytes > 0) {
-      take(partition, fit, mostBytes, missed);
+      send(partition, fit, mostBytes, missed);
     } else if (caller.isDone()) {
       result.complete(NOTHING);
     } else if (partitions.millis() < retryEndMillis) {
-      partitions.network.schedule(ROOM_MILLIS, () -> take(partition, fit, missed));
+      partitions.network.schedule(ROOM_MILLIS, () -> awaitRoom(partition, fit, missed));
     } else {
       result.completeExceptionally(ReplyRoom.noRoom());
     }
   }
 
-  private void take(int partition, Fit fit, int mostBytes, Runnable missed) {
+  private void send(int partition, Fit fit, int mostBytes, Runnable missed) {
     long patienceMillis = Partitions.patience(patience());
     long endMillis = partitions.millis() + patienceMillis;
     var awaited = new CompletableFuture<Reply>();
@@ -469,7 +369,7 @@ final class Taking {
     Function<RequestId, Request.Change> take =
         id -> {
           if (awaited.isCancelled()) return new Request.Withdraw(id);
-          underWay = new Sent(partition, id);
+          state = new Sent(partition, id);
           if (caller.isDone() || isMisread() || partitions.enteredRevision() > screenedRevision)
             return new Request.Withdraw(id);
           var taker =
@@ -488,7 +388,7 @@ final class Taking {
         };
     CompletableFuture<Reply> sending =
         replay.isPresent()
-            ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
+            ? replay.get().change(latest.number() + 1, partition, take, Reply.class, patienceMillis)
             : partitions
                 .change(
                     partition, new Router.Leader(false, elsewhere::isDone), take, patienceMillis)
@@ -504,16 +404,16 @@ final class Taking {
     // A tuple that was consumed there would be lost if the caller exited before it could go back.
     // So only a lease leaves an attempt that may have had an effect.
     if (order.leaseMillis() > 0) {
-      giveBack.ifPresent(it ->
+      helpers.giveBack.ifPresent(it ->
           Futures.then(
               elsewhere,
               result,
               other -> {
-                Sent sent = underWay;
-                underWay = null;
+                State was = state;
+                state = new Looking();
                 awaited.cancel(false);
                 room.settleTake(0);
-                if (sent != null) it.accept(outcomeAfter(sending, sent));
+                if (was instanceof Sent sent) it.accept(outcomeAfter(sending, sent));
                 propose(other);
               }));
     }
@@ -523,8 +423,8 @@ final class Taking {
             .exceptionallyCompose(_ -> awaited.isCancelled() ? new CompletableFuture<>() : awaited),
         result,
         reply -> {
-          Sent sent = underWay;
-          underWay = null;
+          State was = state;
+          state = new Looking();
           room.settleTake(outcome(partition, reply).bytes());
           if (reply instanceof Reply.Untaken) {
             // It has seen no tuple, so the next attempt needs as much room.
@@ -542,7 +442,7 @@ final class Taking {
             hints.missed(order.search(), partition);
             missed.run();
           } else {
-            result.complete(sent == null ? outcome(partition, reply) : outcome(sent, reply));
+            result.complete(was instanceof Sent sent ? outcome(sent, reply) : outcome(partition, reply));
           }
         });
   }
@@ -570,15 +470,15 @@ final class Taking {
             });
   }
 
-  private CompletableFuture<Outcome> outcomeAfter(CompletableFuture<Reply> attempt, Sent sent) {
+  private CompletableFuture<TakeOutcome> outcomeAfter(CompletableFuture<Reply> attempt, Sent sent) {
     return attempt
         .exceptionallyCompose(_ -> partitions.learnOutcome(sent.partition(), sent.id()))
         .thenApply(reply -> outcome(sent, reply));
   }
 
-  private Outcome outcome(Sent sent, Reply reply) {
+  private TakeOutcome outcome(Sent sent, Reply reply) {
     return handsOverLargeTuple(reply)
-        ? new Outcome(
+        ? new TakeOutcome(
             sent.partition(), reply, Optional.of(partitions.keepReply(sent.partition(), sent.id())))
         : outcome(sent.partition(), reply);
   }
@@ -593,8 +493,7 @@ final class Taking {
     if (Futures.cause(failure) instanceof Outages.Lost) {
       return CompletableFuture.completedFuture(NOTHING.reply());
     }
-    Sent sent = underWay;
-    if (sent == null || !(Futures.cause(failure) instanceof Unknown unknown)) {
+    if (!(state instanceof Sent sent) || !(Futures.cause(failure) instanceof Unknown unknown)) {
       return CompletableFuture.failedFuture(failure);
     }
     CompletableFuture<Reply> reply = partitions.learnOutcome(sent.partition(), sent.id());
@@ -602,8 +501,8 @@ final class Taking {
     return reply;
   }
 
-  private static Outcome outcome(int partition, Reply reply) {
-    return new Outcome(
+  private static TakeOutcome outcome(int partition, Reply reply) {
+    return new TakeOutcome(
         partition,
         reply instanceof Reply.Taken stored
             ? new Reply.Delivered(stored, Collections.nCopies(stored.leases().size(), 1), List.of())
