@@ -489,9 +489,8 @@ class HandoversTest {
     assertThat(script.readAll(Alarm.class)).isEmpty();
   }
 
-  /** Expected to fail: having seen a row that fits, the take gets whichever is there by then. */
   @Test
-  void knownIssueAKeyedTakeConsumesARowThatChangedToOneThatItRefuses() {
+  void aKeyedTakeLeavesARowThatChangedToOneThatItRefuses() {
     var hasLooked = new AtomicBoolean();
     var looks =
         new Interception(request -> {
@@ -512,9 +511,8 @@ class HandoversTest {
     Runnable unmute = muteTaker();
     script.await(script.space.write(new Count(1, 100)));
     unmute.run();
-    assertThat(Depot.failureOf(script, take)).isInstanceOf(Unknown.class);
-    script.runFor(20 * SECONDS);
-    assertThat(read(Count.class, 1)).isEmpty();
+    assertThat(Depot.failureOf(script, take)).isInstanceOf(Refused.class);
+    assertThat(read(Count.class, 1)).contains(new Count(1, 100));
   }
 
   @Test

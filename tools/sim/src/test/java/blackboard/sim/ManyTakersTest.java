@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+@SuppressWarnings("SameNameButDifferent") // A client's own record has the program's name.
 class ManyTakersTest {
   private static final Match<Job> ANY = Match.of(Job.class);
 
@@ -61,6 +62,26 @@ class ManyTakersTest {
     var script = new Script(3, 1, new Jobs());
     script.await(script.space.write(jobs(1, 601)));
     var takes = jobs(1, 601).stream().map(it -> script.space.once("k" + it).take(ANY)).toList();
+    script.runFor(SECONDS);
+    assertThat(takes).allMatch(it -> it.isDone() && it.join().isPresent());
+  }
+
+  /** It has a check that the program's lacks, so its takes name their tuples. */
+  static final class Stricter {
+    private Stricter() {}
+
+    record Job(long key, long rank, Kind kind) {
+      Job {
+        if (key < 0) throw new IllegalArgumentException("a negative key");
+      }
+    }
+  }
+
+  @Test
+  void thoseThatNameTheirTuplesAreServedInAFewRounds() {
+    var script = new Script(3, 1, new Jobs());
+    script.await(script.space.write(jobs(1, 601)));
+    var takes = jobs(1, 601).stream().map(it -> script.space.once("k" + it).take(Match.of(Stricter.Job.class))).toList();
     script.runFor(SECONDS);
     assertThat(takes).allMatch(it -> it.isDone() && it.join().isPresent());
   }

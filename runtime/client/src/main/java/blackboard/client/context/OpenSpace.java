@@ -24,6 +24,7 @@ public final class OpenSpace {
   public final ProgramCopy downloaded;
 
   public final PastPrograms past;
+  public final AlikeRecords alike;
 
   /** Up to this revision, no keyed call can repeat one of 0.3.0 that has moved. On the loop. */
   public int noOldCallsUpTo = 1;
@@ -40,6 +41,7 @@ public final class OpenSpace {
         shared.orElseGet(() ->
             new ProgramCopy(
                 client::download, () -> client.onLoop(() -> RevisionWait.running(partitions))));
+    this.alike = new AlikeRecords(client, downloaded);
     this.past = new PastPrograms(client, partitions);
   }
 }

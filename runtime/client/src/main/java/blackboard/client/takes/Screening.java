@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
  * Tries the caller's record on a partition's next matches before any is taken. What a call takes
  * under an idempotency key cannot go back, and no partition knows what that record refuses.
  *
- * <p>If it lacks an enum's constant, the take names the tuples that were seen to fit. Takers that
- * name tuples get in each other's way, so for a constructor it only passes over the refused ones.
+ * <p>The take then names the tuples that were seen to fit. Takers that name tuples get in each
+ * other's way, so none does whose record accepts all that the deployed one does.
  */
 record Screening(
     OpenSpace space,
@@ -46,9 +46,13 @@ record Screening(
    *
    * @param only empty if it may get any tuple that was not refused
    * @param why the reason for one of the refused
-   * @param lastRevision a later one may have a constant that the record lacks
+   * @param lastRevision a later one may accept what the record refuses
    */
   record Verdict(List<Found> only, List<Found> refused, String why, int lastRevision) {
+    static Verdict any(int lastRevision) {
+      return new Verdict(List.of(), List.of(), "", lastRevision);
+    }
+
     static Verdict naming(List<Found> fitting, List<Found> refused, String why) {
       return new Verdict(
           fitting.isEmpty() ? List.of(NO_TUPLE) : fitting,
@@ -62,47 +66,47 @@ record Screening(
     }
   }
 
-  /** It never fails, since a repeat must still ask for what its first attempt took. */
-  CompletableFuture<Verdict> of(int partition, TakeOrder order) {
-    return Futures.guarded(
-            () -> {
-              boolean holdsEnum = typing.types().bind(match).type().holdsEnum();
-              return holdsEnum
-                  ? typing
-                      .atLeast(space.partitions.enteredRevision())
-                      .thenComposeAsync(
-                          it -> of(partition, order, it, it.spec.revision()),
-                          space.partitions.network)
-                  : of(partition, order, typing.types(), Request.Taker.ANY_REVISION);
-            })
+
+
+  /**
+   * It never fails, since a repeat must still ask for what its first attempt took.
+   *
+   * @param misses how often other takers have been first
+   */
+  CompletableFuture<Verdict> of(int partition, TakeOrder order, int misses) {
+    return Futures.guarded(() -> {
+          Types.Binding binding = typing.types().bind(match);
+          if (!binding.type().holdsEnum() && PlainRecords.arePlain(binding.recordClass())) {
+            return completedFuture(Verdict.any(Request.Taker.ANY_REVISION));
+          }
+          return typing
+              .atLeast(space.partitions.enteredRevision())
+              .thenCompose(types ->
+                  acceptsAll(types).thenComposeAsync(
+                      all -> all ? completedFuture(Verdict.any(types.spec.revision())) : look(partition, order, misses),
+                      space.partitions.network));
+        })
         .exceptionally(_ -> Verdict.naming(List.of(), List.of(), ""))
         .whenCompleteAsync((_, _) -> {}, space.partitions.network);
   }
 
-  private CompletableFuture<Verdict> of(
-      int partition, TakeOrder order, Types types, int lastRevision) {
+  private CompletableFuture<Boolean> acceptsAll(Types types) {
     Types.Binding binding = types.bind(match);
     Layout.Type stored = types.schema.layout().types().get(binding.type().id());
-    boolean lacksConstant =
-        binding.type().holdsEnum() && !stored.startsWith(binding.stored().all());
-    var any = new Verdict(List.of(), List.of(), "", lastRevision);
-    if (!lacksConstant && PlainRecords.arePlain(binding.recordClass())) return completedFuture(any);
-    boolean expectsRefusals = lacksConstant || order.fit().refusedCount() > 0;
-    int spare =
-        expectsRefusals
-            ? Math.min(SPARE_TUPLES + order.fit().refusedCount(), MOST_SPARE_TUPLES)
-            : 0;
-    int most = Math.min(order.most() + spare, CallContext.MAX_PAGE);
+    if (binding.type().holdsEnum() && !stored.startsWith(binding.stored().all())) {
+      return completedFuture(false);
+    }
+    return PlainRecords.arePlain(binding.recordClass()) ? completedFuture(true) : space.alike.isAlike(binding, types.spec);
+  }
+
+  /** A take that others have outrun names more, so that a crowd is served in a few rounds. */
+  private CompletableFuture<Verdict> look(int partition, TakeOrder order, int misses) {
+    int spare = (SPARE_TUPLES << (2 * Math.min(misses, 3))) + order.fit().refusedCount();
+    int most = Math.min(order.most() + Math.min(spare, MOST_SPARE_TUPLES), CallContext.MAX_PAGE);
     return space
         .reads
         .peek(partition, order.search(), most, true, 0, order.timeoutMillis() / 2)
-        .thenCompose(found ->
-            decode
-                .apply(found.stream().map(Found::bytes).toList())
-                .thenApply(decoded ->
-                    expectsRefusals || found.isEmpty() || !decoded.refused().isEmpty()
-                        ? judge(found, decoded, order)
-                        : any));
+        .thenCompose(found -> decode.apply(found.stream().map(Found::bytes).toList()).thenApply(decoded -> judge(found, decoded, order)));
   }
 
   /** In an order, a take that named several could pass over what has replaced the first. */

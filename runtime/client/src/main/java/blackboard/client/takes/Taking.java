@@ -338,7 +338,7 @@ final class Taking {
       return;
     }
     Futures.then(
-        helpers.screening.get().of(partition, order),
+        helpers.screening.get().of(partition, order, misses),
         result,
         verdict -> {
           if (!verdict.refused().isEmpty())
