@@ -7,4 +7,5 @@
 - **Considered.** Looking at the tuples first, which costs each keyed take a round trip.
 - **Cost.** Shorter batches for types with long or deeply nested names.
 - **Test.** `WordyTakesTest`.
-- **Left.** One tuple that alone is too much is still taken: `keyed-take-outgrows-node`. Refusing it needs that look, and the server's JSON writer inside the client.
+- **Left until 0.7.0.** One tuple that alone was too much was still taken, and deleted with its reply after eleven minutes. Such a tuple is larger than the take asks for, so the partition already answered `TooLarge`.
+  Only then does the server now read it and make its reply once, which costs other takes nothing. If a denser tuple takes its place, or the room goes meanwhile, that one is [in doubt](../tuples-in-doubt.md), and a repeat gets it.

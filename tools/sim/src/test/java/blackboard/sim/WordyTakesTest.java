@@ -1,5 +1,15 @@
 package blackboard.sim;
 
+import java.util.concurrent.CompletableFuture;
+
+import java.util.function.Function;
+
+import java.util.Optional;
+
+import blackboard.client.BlackboardException.Reason;
+
+import blackboard.client.takes.Handover;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -35,5 +45,25 @@ class WordyTakesTest {
       assertThat(1000L * taken.size() * state.name().length())
           .isBetween(1L, memory.readersRoomBytes() / 2);
     }
+  }
+
+  @Test
+  void oneTupleThatIsTooMuchForItsServerStaysWhereItIs() {
+    Program store = rules -> rules.bag(Report.class, rules.hashed(Long.class), Report::id);
+    var script = new Script(1, 1, store);
+    State state = State.values()[0];
+    script.await(script.space.write(new Report(1, Collections.nCopies(1_000_000, state))));
+    Function<Long, CompletableFuture<Handover<Report>>> takeAtServerOf =
+        heapBytes -> {
+          var memory = new Account(heapBytes);
+          var room = new ReplyRoom(memory, memory.open(Use.REPLIES));
+          return script.space.charging(room).once("batch").takeFor(Match.of(Report.class), 1, Optional.empty(), Duration.ZERO, _ -> room.measure(1_000_000L * state.name().length()));
+        };
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(Depot.failureOf(script, takeAtServerOf.apply(96L << 20)).reason()).isEqualTo(Reason.TOO_LARGE);
+      assertThat(script.await(script.space.count(Match.of(Report.class)))).isOne();
+    }
+    assertThat(script.await(takeAtServerOf.apply(1L << 30)).tuples()).hasSize(1);
   }
 }

@@ -42,9 +42,10 @@ import java.util.function.Supplier;
  * Handover} brings them to the caller.
  *
  * @param keyed whether the call has an idempotency key
+ * @param passOn for a server: makes the text of some tuples, and throws if it has no room for that
  */
 public record Takes<T extends Record>(
-    CallContext space, Typing typing, boolean keyed, Match<T> match) {
+    CallContext space, Typing typing, boolean keyed, Match<T> match, Optional<Consumer<List<T>>> passOn) {
   /** How many tuples are tried on the record at once, after it has refused one. */
   private static final int SCREENED = 1000;
 
@@ -283,7 +284,7 @@ public record Takes<T extends Record>(
           replay
               .filter(_ -> !typing.followsUpgrades(match))
               .map(_ -> new Screening(space.open, typing, match, tuples -> decode(order, tuples)));
-      var helpers = new Taking.Helpers(this::update, screening, Optional.of(left -> giveBack(order, left)));
+      var helpers = new Taking.Helpers(this::update, screening, passOn.filter(_ -> keyed).map(it -> found -> decode(order, found.stream().map(Found::bytes).toList()).thenAcceptAsync(all -> it.accept(all.tuples()), space.open.client.background)), Optional.of(left -> giveBack(order, left)));
  return new Taking(space.open, order, replay, space.room, caller, helpers).run();
     }
 

@@ -71,13 +71,15 @@ final class Taking {
    * What its call does for it.
    *
    * @param update gives an order as the program that the partitions run would make it
+   * @param rehearsal fails if the caller could not pass these tuples on
    * @param giveBack lets it leave a silent partition for another, and returns what that one gives
    */
   record Helpers(
       Function<TakeOrder, CompletableFuture<TakeOrder>> update,
       Optional<Screening> screening,
+ Optional<Function<List<Found>, CompletableFuture<?>>> rehearsal,
       Optional<Consumer<CompletableFuture<TakeOutcome>>> giveBack) {
-    static final Helpers NONE = new Helpers(CompletableFuture::completedFuture, Optional.empty(), Optional.empty());
+    static final Helpers NONE = new Helpers(CompletableFuture::completedFuture, Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   /** It goes from one to the other with each request, and ends only while it is looking. */
@@ -432,7 +434,9 @@ final class Taking {
             return;
           }
           nextBytes = reply instanceof Reply.TooLarge(int bytes) ? bytes : 0;
-          if (nextBytes > 0) {
+          if (nextBytes > order.mostBytes() && helpers.rehearsal.isPresent()) {
+            rehearse(partition, fit);
+          } else if (nextBytes > 0) {
             propose(partition);
           } else if (reply instanceof Reply.Unfit(String why)) {
             hints.missed(order.search(), partition);
@@ -445,6 +449,17 @@ final class Taking {
             result.complete(was instanceof Sent sent ? outcome(sent, reply) : outcome(partition, reply));
           }
         });
+  }
+
+  /** One tuple may be more than its server can write, and under a key it could not go back. */
+  private void rehearse(int partition, Fit fit) {
+    Futures.then(
+        reads
+            .peek(partition, order.search().narrowedTo(fit), 1, true, 0, patience())
+            .thenCompose(found -> helpers.rehearsal.orElseThrow().apply(found))
+            .whenCompleteAsync((_, _) -> room.settleTake(0), partitions.network),
+        result,
+        _ -> propose(partition));
   }
 
   /** Finds another partition with a match while an attempt goes unanswered. */
