@@ -1,5 +1,7 @@
 # A key without its home
 
+This is the design of 0.4.0 to 0.6.0. Since 0.7.0 [only a repeat goes on without its home](bugs/key-used-twice-in-outage.md).
+
 Three promises meet. (1) A repeat under a key applies once in all, also across a deploy. (2) In a free-running space, a write goes on if its own
 partitions are healthy. (3) A different call under a used key is refused. The brief and the interface make the first; the manual adds the others, and they rank in this order.
 

@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import blackboard.program.budget.ProgramLoader;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.bytecode.ValueFlow;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,8 +31,6 @@ import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
-import java.util.regex.Matcher;
-import blackboard.program.bytecode.ValueFlow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -77,7 +77,8 @@ public final class RecordChecks {
   public static boolean areAlike(Class<?> own, Class<?> deployed, Optional<byte[]> jar) {
     Function<String, Optional<byte[]>> theirs =
         jar.map(it -> ProgramJar.open(it).files())
-            .<Function<String, Optional<byte[]>>>map(all -> name -> Optional.ofNullable(all.get(name)))
+            .<Function<String, Optional<byte[]>>>map(
+                all -> name -> Optional.ofNullable(all.get(name)))
             .orElseGet(() -> name -> fileBeside(deployed, name));
     var mine = new RecordChecks(own, name -> fileBeside(own, name));
     return mine.isComplete && mine.outline.equals(new RecordChecks(deployed, theirs).outline);
@@ -122,8 +123,13 @@ public final class RecordChecks {
     Stream<String> fields =
         type.findAttribute(Attributes.record()).stream()
             .flatMap(record -> record.components().stream())
-            .map(field -> field.findAttribute(Attributes.signature()).map(it -> it.signature()).orElse(field.descriptor()))
-            .flatMap(text -> CLASS_NAME.matcher(text.stringValue()).results().map(it -> it.group(1)));
+            .map(field ->
+                field
+                    .findAttribute(Attributes.signature())
+                    .map(it -> it.signature())
+                    .orElse(field.descriptor()))
+            .flatMap(
+                text -> CLASS_NAME.matcher(text.stringValue()).results().map(it -> it.group(1)));
     Stream<String> cases =
         type.findAttribute(Attributes.permittedSubclasses()).stream()
             .flatMap(all -> all.permittedSubclasses().stream().map(it -> it.asInternalName()));
@@ -132,25 +138,28 @@ public final class RecordChecks {
 
   private void read(MethodModel method) {
     outline.add(method.methodName().stringValue() + named(method.methodType().stringValue()));
-    method.code().ifPresent(code -> {
-      var labels = new ArrayList<Label>();
-      Function<Label, String> label = it -> {
-        if (!labels.contains(it)) labels.add(it);
-        return " @" + labels.indexOf(it);
-      };
-      var targets = new HashSet<Label>();
-      code.forEach(it -> targets.addAll(labelsOf(it)));
-      for (CodeElement element : code) {
-        if (element instanceof LabelTarget target && targets.contains(target.label())) {
-          outline.add(label.apply(target.label()));
-        } else if (element instanceof ExceptionCatch handler) {
-          outline.add("catch " + handler.catchType().map(it -> name(it.asInternalName())));
-        } else if (element instanceof Instruction instruction) {
-          outline.add(textOf(instruction));
-        }
-        labelsOf(element).stream().map(label).forEach(outline::add);
-      }
-    });
+    method
+        .code()
+        .ifPresent(code -> {
+          var labels = new ArrayList<Label>();
+          Function<Label, String> label =
+              it -> {
+                if (!labels.contains(it)) labels.add(it);
+                return " @" + labels.indexOf(it);
+              };
+          var targets = new HashSet<Label>();
+          code.forEach(it -> targets.addAll(labelsOf(it)));
+          for (CodeElement element : code) {
+            if (element instanceof LabelTarget target && targets.contains(target.label())) {
+              outline.add(label.apply(target.label()));
+            } else if (element instanceof ExceptionCatch handler) {
+              outline.add("catch " + handler.catchType().map(it -> name(it.asInternalName())));
+            } else if (element instanceof Instruction instruction) {
+              outline.add(textOf(instruction));
+            }
+            labelsOf(element).stream().map(label).forEach(outline::add);
+          }
+        });
   }
 
   private static List<Label> labelsOf(CodeElement element) {
@@ -167,18 +176,23 @@ public final class RecordChecks {
       case StoreInstruction it -> "store " + it.slot();
       case IncrementInstruction it -> "add " + it.slot() + " " + it.constant();
       case FieldInstruction it -> {
-        if (code == Opcode.GETSTATIC || code == Opcode.PUTSTATIC) visit(it.owner().asInternalName(), true);
+        if (code == Opcode.GETSTATIC || code == Opcode.PUTSTATIC)
+          visit(it.owner().asInternalName(), true);
         yield code + " " + name(it.owner().asInternalName()) + "." + it.name().stringValue();
       }
       case InvokeInstruction it -> code + " " + called(MemberRef.of(it.method()));
       case InvokeDynamicInstruction it ->
           it.name().stringValue()
-              + it.bootstrapArgs().stream().filter(arg -> arg instanceof String || arg instanceof Number).toList()
+              + it.bootstrapArgs().stream()
+                  .filter(arg -> arg instanceof String || arg instanceof Number)
+                  .toList()
               + MemberRef.usedBy(it).stream().map(this::called).toList();
       case TypeCheckInstruction it -> code + " " + name(it.type().asInternalName());
       case NewObjectInstruction it -> "new " + name(it.className().asInternalName());
-      case LookupSwitchInstruction it -> "switch " + it.cases().stream().map(SwitchCase::caseValue).toList();
-      case TableSwitchInstruction it -> "switch " + it.cases().stream().map(SwitchCase::caseValue).toList();
+      case LookupSwitchInstruction it ->
+          "switch " + it.cases().stream().map(SwitchCase::caseValue).toList();
+      case TableSwitchInstruction it ->
+          "switch " + it.cases().stream().map(SwitchCase::caseValue).toList();
       default -> code.name();
     };
   }
@@ -189,7 +203,9 @@ public final class RecordChecks {
   }
 
   private String named(String descriptor) {
-    return CLASS_NAME.matcher(descriptor).replaceAll(it -> Matcher.quoteReplacement("L" + name(it.group(1)) + ";"));
+    return CLASS_NAME
+        .matcher(descriptor)
+        .replaceAll(it -> Matcher.quoteReplacement("L" + name(it.group(1)) + ";"));
   }
 
   private String name(String type) {

@@ -49,7 +49,6 @@ class RecordChecksTest {
     }
 
     record Order(long id, List<Line> lines) {}
-
   }
 
   interface Stricter {
@@ -60,7 +59,6 @@ class RecordChecksTest {
     }
 
     record Order(long id, List<Line> lines) {}
-
   }
 
   @Test

@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import blackboard.client.BlackboardException.Refused;
+
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,92 +76,72 @@ class KeysWithoutHomeTest {
     chooseTwo(false);
   }
 
-  @Test
-  void callsGoOnWithoutTheControlGroupOnceAMovingDeployIsOld() {
-    deployMove();
-    script.runFor(17 * 60 * SECONDS);
-    succeed(each(n -> space.write(new Row(n % PARTITIONS, n))));
-    chooseTwo(true);
-    loseTwo();
 
-    succeed(each(n -> space.once("k" + n).write(new Job(here, n))));
-    assertOthersAreRefused();
-  }
 
-  /** Expected to fail: only the control group has the list of earlier programs. */
-  @Test
-  void knownIssueWhileTheDeployIsNewSomeAreRefused() {
-    deployMove();
-    succeed(each(n -> space.write(new Row(n % PARTITIONS, n))));
-    chooseTwo(true);
-    loseTwo();
 
-    succeed(each(n -> space.write(new Job(here, n))));
-    var keyed = each(n -> space.once("k" + n).write(new Job(here, n)));
-    script.runFor(10 * SECONDS);
-    assertThat(keyed)
-        .filteredOn(CompletableFuture::isCompletedExceptionally)
-        .isNotEmpty()
-        .allMatch(it -> Depot.failureOf(script, it).reason() == Reason.UNAVAILABLE);
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoThoseOfAClientThatMissedTheDeploy(boolean hasOwnCopy) {
-    var client = new SimClients("older", script.world, script.cluster).operator();
-    AsyncSpace older =
-        script.await(hasOwnCopy ? client.space("test", new Shop(false)) : client.space("test"));
-    deployMove();
-    script.runFor(17 * 60 * SECONDS);
-    succeed(each(n -> space.write(new Row(n % PARTITIONS, n))));
-    chooseTwo(true);
-    loseTwo();
-
-    succeed(each(n -> older.within(Duration.ofSeconds(8)).once("k" + n).write(new Job(here, n))));
-  }
-
-  @Test
-  void callsToAHealthyPartitionGoOnAndApplyOnce() {
-    Runnable mend = loseTwo();
-    for (int attempt = 0; attempt < 2; attempt++) {
+  void repeatsGoOnWithoutTheirHomes(boolean withoutControlGroup) {
+    chooseTwo(withoutControlGroup);
+    Runnable calls = () -> {
       succeed(each(n -> space.once("job" + n).write(new Job(here, n), new Job(there, n))));
       succeed(each(n -> space.once("take" + n).take(Match.of(Job.class).at((long) there))));
       succeed(each(n -> space.once("row" + n).write(new Row(here, n))));
       succeed(each(n -> space.once("gone" + n).remove(Match.of(Row.class).at((long) here), n)));
-    }
+    };
+    calls.run();
+    Runnable mend = loseTwo();
+    calls.run();
     mend.run();
-    succeed(each(n -> space.once("job" + n).write(new Job(here, n), new Job(there, n))));
 
     assertThat(script.readAll(Job.class)).hasSize(KEYS).allMatch(it -> it.partition() == here);
     assertThat(script.readAll(Row.class)).isEmpty();
   }
 
   @Test
-  void aKeyThatWasUsedBeforeTheLossIsRefusedToOtherCalls() {
-    succeed(each(n -> space.once("k" + n).write(new Job(here, n))));
+  void aKeyThatOnlyLostPartitionsKnowIsNotUsedAgain() {
+    succeed(each(n -> space.once("k" + n).write(new Job(lost, n))));
     Runnable mend = loseTwo();
-    assertOthersAreRefused();
+    for (var other : each(n -> space.once("k" + n).write(new Job(here, -1)))) {
+      assertThat(Depot.failureOf(script, other)).isInstanceOf(Refused.class);
+    }
     mend.run();
+
+    assertThat(script.readAll(Job.class)).hasSize(KEYS).allMatch(it -> it.partition() == lost);
+  }
+
+  @Test
+  void aNewKeyWaitsForItsHomeAndNoOtherPartition() {
+    Runnable mend = loseTwo();
+    var calls = each(n -> space.within(Duration.ofMinutes(1)).once("k" + n).write(new Job(here, n)));
+    script.runFor(10 * SECONDS);
+    assertThat(calls).anyMatch(CompletableFuture::isDone).anyMatch(it -> !it.isDone());
+    mend.run();
+    succeed(calls);
+    assertOthersAreRefused();
 
     assertThat(script.readAll(Job.class)).hasSize(KEYS);
   }
 
   @Test
-  void aKeyThatIsUsedDuringTheLossIsRefusedToOtherCallsThenAndAfterwards() {
-    Runnable mend = loseTwo();
+  void aKeyThatWasUsedBeforeTheLossIsRefusedToOtherCalls() {
     succeed(each(n -> space.once("k" + n).write(new Job(here, n))));
-    assertOthersAreRefused();
+    Runnable mend = loseTwo();
+    for (var other : each(n -> space.once("k" + n).write(new Job(here, -1)))) {
+      assertThat(Depot.failureOf(script, other)).hasMessageContaining("a different request");
+    }
     mend.run();
-    script.finish();
     assertOthersAreRefused();
 
     assertThat(script.readAll(Job.class)).hasSize(KEYS);
   }
+
 
   @Test
   void aWriteDuringTheLossIsNotAppliedAgainAfterADeployThatMovesIt() {
     Runnable mend = loseTwo();
-    succeed(orders(here, there));
+    attempt(orders(here, there));
     mend.run();
     deployMove();
     succeed(orders(here, there));
@@ -172,8 +154,8 @@ class KeysWithoutHomeTest {
     succeed(orders(here, there));
     deployMove();
     Runnable mend = loseTwo();
-    succeed(orders(here, there));
-    succeed(each(n -> space.once("new" + n).write(new Job(here, n))));
+    attempt(orders(here, there));
+    attempt(each(n -> space.once("new" + n).write(new Job(here, n))));
     mend.run();
 
     assertShippedOnce();
@@ -273,7 +255,7 @@ class KeysWithoutHomeTest {
     Runnable goOn = holdUpFirstAttempts();
     deployMove();
     Runnable mend = loseTwo();
-    succeed(orders(here, there));
+    attempt(orders(here, there));
     mend.run();
     goOn.run();
 
@@ -285,7 +267,7 @@ class KeysWithoutHomeTest {
     Runnable goOn = holdUpFirstAttempts();
     deployMove();
     Runnable mend = loseTwo();
-    succeed(orders(here, there));
+    attempt(orders(here, there));
     mend.run();
     deploy(new Shop(false));
     goOn.run();
@@ -300,9 +282,10 @@ class KeysWithoutHomeTest {
     Runnable mend = loseTwo();
     List<CompletableFuture<?>> newer = orders(here, there);
     space = older;
-    succeed(orders(here, there));
-    succeed(newer);
+    attempt(orders(here, there));
+    attempt(newer);
     mend.run();
+    succeed(orders(here, there));
 
     assertShippedOnce();
   }
@@ -314,7 +297,7 @@ class KeysWithoutHomeTest {
     succeed(oldOrders(OldWrites::write));
     deployMove();
     Runnable mend = withoutHome ? loseTwo() : () -> {};
-    succeed(orders(here, there));
+    attempt(orders(here, there));
     mend.run();
     succeed(orders(here, there));
 
@@ -327,7 +310,7 @@ class KeysWithoutHomeTest {
     succeed(oldOrders(OldWrites::tellHome));
     deployMove();
     Runnable mend = withoutHome ? loseTwo() : () -> {};
-    succeed(orders(here, there));
+    attempt(orders(here, there));
     mend.run();
     deploy(new Shop(false));
     succeed(orders(here, there));
@@ -381,7 +364,7 @@ class KeysWithoutHomeTest {
     two = second;
     Runnable mendHomes = isolate(two);
     script.runFor(3 * SECONDS);
-    succeed(orders(lost, there));
+    attempt(orders(lost, there));
     return mendHomes;
   }
 
@@ -431,6 +414,15 @@ class KeysWithoutHomeTest {
 
   private void succeed(List<CompletableFuture<?>> calls) {
     calls.forEach(script::await);
+  }
+
+  /** Those whose homes are lost may be refused. */
+  private void attempt(List<CompletableFuture<?>> calls) {
+    for (CompletableFuture<?> call : calls) {
+      if (script.await(call.handle((_, failure) -> failure != null))) {
+        assertThat(Depot.failureOf(script, call).reason()).isEqualTo(Reason.UNAVAILABLE);
+      }
+    }
   }
 
   private void deployMove() {

@@ -40,7 +40,10 @@ public final class AlikeRecords {
     Class<?> theirs = deployed.bind(own.type().id()).recordClass();
     if (theirs.equals(own.recordClass())) return completedFuture(true);
     CompletableFuture<Optional<byte[]>> jar =
-        RecordChecks.needsJar(theirs) ? client.jar(spec).thenApply(Optional::of) : completedFuture(Optional.empty());
-    return jar.thenApplyAsync(it -> RecordChecks.areAlike(own.recordClass(), theirs, it), client.background);
+        RecordChecks.needsJar(theirs)
+            ? client.jar(spec).thenApply(Optional::of)
+            : completedFuture(Optional.empty());
+    return jar.thenApplyAsync(
+        it -> RecordChecks.areAlike(own.recordClass(), theirs, it), client.background);
   }
 }

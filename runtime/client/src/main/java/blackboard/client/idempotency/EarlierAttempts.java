@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.idempotency.FirstUses.Seen;
@@ -15,7 +14,6 @@ import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
-import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -49,7 +47,7 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
           open.noOldCallsUpTo = Math.max(open.noOldCallsUpTo, anchor.revision());
           return completedFuture(List.of(own));
         })
-        .thenCompose(all -> answered(all, false))
+        .thenCompose(all -> answered(all))
         .thenApply(it -> it.map(Attempt::use))
         .exceptionallyCompose(this::unlessHomeKnows);
   }
@@ -72,10 +70,10 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
             Optional.of(known.filter(it -> !it.call().hasNoPlace()).orElseThrow(() -> unclear)));
   }
 
-  /** Gives the use that a call must go on with, or refuses it if that cannot be known. */
-  CompletableFuture<Seen> consider(Seen seen, Attempt own, int anchor) {
+  /** Gives the use that a call must go on with. */
+  CompletableFuture<Seen> consider(Seen seen, Attempt own) {
     if (own.use().program() == FirstUse.ANY_PROGRAM) return completedFuture(seen);
-    return seen.presumed() ? withoutHome(seen, own, anchor) : place(seen, List.of(own));
+    return place(seen, List.of(own));
   }
 
   /**
@@ -89,39 +87,9 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
           List<Attempt> fitting =
               all.stream().filter(it -> it.use().session().equals(seen.first().session())).toList();
           if (fitting.isEmpty()) return completedFuture(seen);
-          return answered(fitting, false)
+          return answered(fitting)
               .thenApply(it -> seen.instead(it.orElse(fitting.getFirst()).use()));
         });
-  }
-
-  /**
-   * Refuses a call that may have been made at an anchor that is lost, since it would apply twice.
-   */
-  private CompletableFuture<Seen> withoutHome(Seen seen, Attempt own, int anchor) {
-    return call.space()
-        .open
-        .partitions
-        .ask(anchor, new Request.GetKeysAge(), Reply.Counted.class, 0, call.leftMillis())
-        .thenCompose(age ->
-            age.count() > Timings.KEEP_SHARED_ID_MILLIS
-                ? completedFuture(List.<Attempt>of())
-                : withOthers(List.of(own)))
-        .handle((all, failure) -> {
-          if (failure != null)
-            throw hidden(seen, String.valueOf(Futures.cause(failure).getMessage()));
-          if (all.stream().map(Attempt::anchor).anyMatch(seen.lost()::contains)) {
-            throw hidden(seen, "the call would have gone there before the last deploys");
-          }
-          return all;
-        })
-        .thenCompose(all -> answered(all, true))
-        .thenApply(it -> it.map(Attempt::use).map(seen::instead).orElse(seen));
-  }
-
-  private static Refused hidden(Seen seen, String why) {
-    return new Refused(
-        Reason.UNAVAILABLE,
-        "cannot look up the key: partitions %s have no leader, and %s".formatted(seen.lost(), why));
   }
 
   /** Adds the attempts that other programs would make, newest first, where they differ. */
@@ -143,10 +111,10 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
   }
 
   /** If there is a choice: the attempt that has left traces. It fails if those fit several. */
-  private CompletableFuture<Optional<Attempt>> answered(List<Attempt> all, boolean mayBeLost) {
+  private CompletableFuture<Optional<Attempt>> answered(List<Attempt> all) {
     if (all.size() < 2) return completedFuture(Optional.empty());
     List<Clue> sought = all.stream().flatMap(it -> cluesOf(it).stream()).distinct().toList();
-    return Futures.all(sought.stream().map(it -> find(it, mayBeLost)).toList())
+    return Futures.all(sought.stream().map(it -> find(it)).toList())
         .thenApply(answers -> answers.stream().flatMap(Optional::stream).collect(toSet()))
         .thenApply(found -> found.isEmpty() ? Optional.empty() : Optional.of(whoLeft(found, all)));
   }
@@ -178,11 +146,11 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
         .collect(toCollection(LinkedHashSet::new));
   }
 
-  private CompletableFuture<Optional<Clue>> find(Clue clue, boolean mayBeLost) {
+  private CompletableFuture<Optional<Clue>> find(Clue clue) {
     FirstUses uses = call.uses();
     return (clue.trace().equals(Trace.STEPS)
             ? uses.hasSteps(clue.session(), clue.partition())
-            : uses.replyTo(clue.session(), clue.trace(), mayBeLost).thenApply(Optional::isPresent))
+            : uses.replyTo(clue.session(), clue.trace()).thenApply(Optional::isPresent))
         .thenApply(isThere -> Optional.of(clue).filter(_ -> isThere));
   }
 }

@@ -19,18 +19,15 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.TakeStep;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Where the first use of one idempotency key is kept. On the loop thread.
  *
  * <p>The key's <i>home</i>, which follows from the key alone, decides between calls. In a
- * free-running space a call must not need that partition, so before it changes anything it leaves a
- * copy at its <i>anchor</i>, a partition that it needs anyway. While the home is lost, a call looks
- * for a copy everywhere else, and its anchor tells the home later. A copy is only made for a call
- * that was let in, so the anchor's word counts above the home's.
+ * free-running space a repeat must not need that partition, so before a call changes anything it
+ * leaves a copy at its <i>anchor</i>, a partition that it needs anyway. A copy is only made for a
+ * call that was let in, so the anchor's word counts above the home's.
  *
  * <p>The anchor is always that of the present program, and it stores no copy for a caller who
  * worked it out before a deploy. So attempts between two deploys meet there, and whoever looks
@@ -41,18 +38,16 @@ final class FirstUses {
   /**
    * What a key was first used for, as far as can be seen.
    *
-   * @param lost the partitions that could not be asked, if the home is one of them
-   * @param presumed whether it is the caller's own use, and one of those may know an earlier one
    * @param homeKnows whether the home has it already
    */
-  record Seen(KeyUse first, Set<Integer> lost, boolean presumed, boolean homeKnows) {
+  record Seen(KeyUse first, boolean homeKnows) {
     Seen(KeyUse first) {
-      this(first, Set.of(), false, true);
+      this(first, true);
     }
 
     /** A use that the home has yet to hear of. */
     Seen instead(KeyUse other) {
-      return new Seen(other, lost, false, false);
+      return new Seen(other, false);
     }
   }
 
@@ -104,14 +99,27 @@ final class FirstUses {
     if (hasNoCopy(anchor)) {
       return remember(homeAs(anchor), AWAITED, mine, Request.Remember.NOBODY).thenApply(Seen::new);
     }
-    return remember(Anchor.always(home), UNLESS_LOST, mine, Request.Remember.NOBODY)
+    return claim(mine, anchor, UNLESS_LOST)
+        .exceptionallyCompose(
+            failure -> isLost(failure) ? withoutHome(mine, anchor) : failedFuture(failure));
+  }
+
+  /** Only a repeat can go on. Any other call waits, since the home may know another use. */
+  private CompletableFuture<Seen> withoutHome(KeyUse mine, Anchor anchor) {
+    return ask(anchor.partition(), AWAITED)
+        .thenCompose(copy ->
+            copy.isPresent()
+                ? completedFuture(new Seen(copy.get(), false))
+                : claim(mine, anchor, AWAITED));
+  }
+
+  private CompletableFuture<Seen> claim(KeyUse mine, Anchor anchor, Router.Leader target) {
+    return remember(Anchor.always(home), target, mine, Request.Remember.NOBODY)
         .thenCompose(first ->
             first.isSameAs(mine)
                 ? completedFuture(new Seen(mine))
-                : unlessLost(ask(anchor.partition(), UNLESS_LOST), () -> {})
-                    .thenApply(copy -> new Seen(copy.orElse(first))))
-        .exceptionallyCompose(failure ->
-            isLost(failure) ? withoutHome(mine, anchor.partition()) : failedFuture(failure));
+                : unlessLost(ask(anchor.partition(), UNLESS_LOST))
+                    .thenApply(copy -> new Seen(copy.orElse(first))));
   }
 
   /** Leaves the copy, and gives the one that the anchor then has. */
@@ -132,17 +140,17 @@ final class FirstUses {
   }
 
   /** A partition's reply to one of a call's requests, if it has one. It changes nothing. */
-  CompletableFuture<Optional<Reply>> replyTo(Key call, Trace trace, boolean mayBeLost) {
+  CompletableFuture<Optional<Reply>> replyTo(Key call, Trace trace) {
     var reply =
         partitions.changeAs(
             call,
             trace.sequence(),
             trace.partition(),
-            mayBeLost ? UNLESS_LOST : AWAITED,
+            AWAITED,
             id -> new Request.Remember(id, new byte[0]),
             begunMillis,
             leftMillis());
-    return unlessLost(ifKnown(asLookup(reply)), () -> {});
+    return ifKnown(asLookup(reply));
   }
 
   /** Whether a take has logged a step. If not, this leaves a step that any attempt passes over. */
@@ -166,30 +174,10 @@ final class FirstUses {
     return homeAlone ? Anchor.always(home) : anchor;
   }
 
-  /** The anchor goes first: while this client reaches nobody, all the others would seem lost. */
-  private CompletableFuture<Seen> withoutHome(KeyUse mine, int anchor) {
-    return ask(anchor, AWAITED)
-        .thenCompose(copy ->
-            copy.isPresent()
-                ? completedFuture(new Seen(copy.get(), Set.of(home), false, false))
-                : askAll(mine));
-  }
-
-  private CompletableFuture<Seen> askAll(KeyUse mine) {
-    var lost = new TreeSet<>(Set.of(home));
-    return partitions
-        .onAll(partition -> unlessLost(ask(partition, UNLESS_LOST), () -> lost.add(partition)))
-        .thenApply(answers -> {
-          Optional<KeyUse> first = answers.stream().flatMap(Optional::stream).findFirst();
-          return new Seen(first.orElse(mine), lost, first.isEmpty(), false);
-        });
-  }
-
   private static <T> CompletableFuture<Optional<T>> unlessLost(
-      CompletableFuture<Optional<T>> answer, Runnable ifLost) {
+      CompletableFuture<Optional<T>> answer) {
     return answer.exceptionallyCompose(failure -> {
       if (!isLost(failure)) return failedFuture(failure);
-      ifLost.run();
       return completedFuture(Optional.empty());
     });
   }

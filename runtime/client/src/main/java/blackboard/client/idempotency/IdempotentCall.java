@@ -156,7 +156,7 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
                 earlier
                     .proposal(own, anchor)
                     .thenCompose(found -> uses().claim(found.orElse(mine), anchor))
-                    .thenCompose(seen -> earlier.consider(seen, own, anchor.partition()))
+                    .thenCompose(seen -> earlier.consider(seen, own))
                     .thenCompose(seen -> begin(seen, anchor, forms, asFirst, make))));
   }
 
@@ -230,7 +230,7 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     BiFunction<KeyUse, F, CompletableFuture<T>> go =
         (first, form) -> {
-          var kept = new Seen(first, seen.lost(), false, seen.homeKnows());
+          var kept = new Seen(first, seen.homeKnows());
           return make.apply(replay(kept, anchor, anchorOf(forms, form, first)), form);
         };
     return asFirst

@@ -66,26 +66,29 @@ record Screening(
     }
   }
 
-
-
   /**
    * It never fails, since a repeat must still ask for what its first attempt took.
    *
    * @param misses how often other takers have been first
    */
   CompletableFuture<Verdict> of(int partition, TakeOrder order, int misses) {
-    return Futures.guarded(() -> {
-          Types.Binding binding = typing.types().bind(match);
-          if (!binding.type().holdsEnum() && PlainRecords.arePlain(binding.recordClass())) {
-            return completedFuture(Verdict.any(Request.Taker.ANY_REVISION));
-          }
-          return typing
-              .atLeast(space.partitions.enteredRevision())
-              .thenCompose(types ->
-                  acceptsAll(types).thenComposeAsync(
-                      all -> all ? completedFuture(Verdict.any(types.spec.revision())) : look(partition, order, misses),
-                      space.partitions.network));
-        })
+    return Futures.guarded(
+            () -> {
+              Types.Binding binding = typing.types().bind(match);
+              if (!binding.type().holdsEnum() && PlainRecords.arePlain(binding.recordClass())) {
+                return completedFuture(Verdict.any(Request.Taker.ANY_REVISION));
+              }
+              return typing
+                  .atLeast(space.partitions.enteredRevision())
+                  .thenCompose(types ->
+                      acceptsAll(types)
+                          .thenComposeAsync(
+                              all ->
+                                  all
+                                      ? completedFuture(Verdict.any(types.spec.revision()))
+                                      : look(partition, order, misses),
+                              space.partitions.network));
+            })
         .exceptionally(_ -> Verdict.naming(List.of(), List.of(), ""))
         .whenCompleteAsync((_, _) -> {}, space.partitions.network);
   }
@@ -96,7 +99,9 @@ record Screening(
     if (binding.type().holdsEnum() && !stored.startsWith(binding.stored().all())) {
       return completedFuture(false);
     }
-    return PlainRecords.arePlain(binding.recordClass()) ? completedFuture(true) : space.alike.isAlike(binding, types.spec);
+    return PlainRecords.arePlain(binding.recordClass())
+        ? completedFuture(true)
+        : space.alike.isAlike(binding, types.spec);
   }
 
   /** A take that others have outrun names more, so that a crowd is served in a few rounds. */
@@ -106,7 +111,10 @@ record Screening(
     return space
         .reads
         .peek(partition, order.search(), most, true, 0, order.timeoutMillis() / 2)
-        .thenCompose(found -> decode.apply(found.stream().map(Found::bytes).toList()).thenApply(decoded -> judge(found, decoded, order)));
+        .thenCompose(found ->
+            decode
+                .apply(found.stream().map(Found::bytes).toList())
+                .thenApply(decoded -> judge(found, decoded, order)));
   }
 
   /** In an order, a take that named several could pass over what has replaced the first. */

@@ -45,7 +45,11 @@ import java.util.function.Supplier;
  * @param passOn for a server: makes the text of some tuples, and throws if it has no room for that
  */
 public record Takes<T extends Record>(
-    CallContext space, Typing typing, boolean keyed, Match<T> match, Optional<Consumer<List<T>>> passOn) {
+    CallContext space,
+    Typing typing,
+    boolean keyed,
+    Match<T> match,
+    Optional<Consumer<List<T>>> passOn) {
   /** How many tuples are tried on the record at once, after it has refused one. */
   private static final int SCREENED = 1000;
 
@@ -215,9 +219,7 @@ public record Takes<T extends Record>(
 
     /** The function goes on with the call if the record has refused all that was taken. */
     private CompletableFuture<Boolean> receive(
-        TakeOrder order,
-        TakeOutcome outcome,
-        Function<String, CompletableFuture<Boolean>> goOn) {
+        TakeOrder order, TakeOutcome outcome, Function<String, CompletableFuture<Boolean>> goOn) {
       Handover<T> handover = handover(order, outcome);
       var decoded = keyed ? decodeKeyed(order, outcome.tuples()) : decode(order, outcome.tuples());
       return Futures.ended(List.of(decoded))
@@ -254,7 +256,14 @@ public record Takes<T extends Record>(
           () ->
               open.client
                   .onLoop(() ->
-                      new Taking(open, order, Optional.empty(), ReplyRoom.UNBOUNDED, result, Taking.Helpers.NONE).run())
+                      new Taking(
+                              open,
+                              order,
+                              Optional.empty(),
+                              ReplyRoom.UNBOUNDED,
+                              result,
+                              Taking.Helpers.NONE)
+                          .run())
                   .thenCompose(outcome -> {
                     Handover<T> again = handover(order, outcome);
                     if (!result.complete(again)) again.keep(0);
@@ -284,8 +293,19 @@ public record Takes<T extends Record>(
           replay
               .filter(_ -> !typing.followsUpgrades(match))
               .map(_ -> new Screening(space.open, typing, match, tuples -> decode(order, tuples)));
-      var helpers = new Taking.Helpers(this::update, screening, passOn.filter(_ -> keyed).map(it -> found -> decode(order, found.stream().map(Found::bytes).toList()).thenAcceptAsync(all -> it.accept(all.tuples()), space.open.client.background)), Optional.of(left -> giveBack(order, left)));
- return new Taking(space.open, order, replay, space.room, caller, helpers).run();
+      var helpers =
+          new Taking.Helpers(
+              this::update,
+              screening,
+              passOn
+                  .filter(_ -> keyed)
+                  .map(it ->
+                      found ->
+                          decode(order, found.stream().map(Found::bytes).toList())
+                              .thenAcceptAsync(
+                                  all -> it.accept(all.tuples()), space.open.client.background)),
+              Optional.of(left -> giveBack(order, left)));
+      return new Taking(space.open, order, replay, space.room, caller, helpers).run();
     }
 
     /** For an attempt that the call has left behind. */

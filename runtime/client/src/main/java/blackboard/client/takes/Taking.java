@@ -7,7 +7,6 @@ import static blackboard.wire.space.TakeStep.WAIT;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Match;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.reads.Hints;
@@ -18,13 +17,8 @@ import blackboard.client.transport.Outages;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.ReplyRoom;
 import blackboard.client.transport.Router;
-import blackboard.client.typing.ResolvedMatch;
-import blackboard.client.typing.Types;
-import blackboard.wire.space.Away;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
-import blackboard.wire.space.Lease;
-import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -37,8 +31,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One take, as a series of steps: try a partition, wait for a match, or give up.
@@ -65,8 +57,6 @@ final class Taking {
   /** A task can make a tuple that is more than a small node accepts in one call. */
   private static final int LARGE_TUPLE_BYTES = 1 << 20;
 
-
-
   /**
    * What its call does for it.
    *
@@ -77,9 +67,14 @@ final class Taking {
   record Helpers(
       Function<TakeOrder, CompletableFuture<TakeOrder>> update,
       Optional<Screening> screening,
- Optional<Function<List<Found>, CompletableFuture<?>>> rehearsal,
+      Optional<Function<List<Found>, CompletableFuture<?>>> rehearsal,
       Optional<Consumer<CompletableFuture<TakeOutcome>>> giveBack) {
-    static final Helpers NONE = new Helpers(CompletableFuture::completedFuture, Optional.empty(), Optional.empty(), Optional.empty());
+    static final Helpers NONE =
+        new Helpers(
+            CompletableFuture::completedFuture,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty());
   }
 
   /** It goes from one to the other with each request, and ends only while it is looking. */
@@ -130,7 +125,6 @@ final class Taking {
   private int screenedRevision = Request.Taker.ANY_REVISION;
   private boolean needsRun;
 
-
   private long retryEndMillis;
   private int misses;
 
@@ -144,7 +138,7 @@ final class Taking {
       Optional<Replay> replay,
       ReplyRoom room,
       CompletableFuture<?> caller,
- Helpers helpers) {
+      Helpers helpers) {
     this.helpers = helpers;
     this.room = room;
     this.partitions = space.partitions;
@@ -160,8 +154,6 @@ final class Taking {
     this.latest = replay.isEmpty() ? new Unlogged() : new Unasked();
     this.checkedRevision = order.revision();
   }
-
-
 
   CompletableFuture<TakeOutcome> run() {
     var _ =
@@ -227,7 +219,8 @@ final class Taking {
       lookUnderNewProgram();
     } else if (left > 0
         && replay.isPresent()
-        && partitions.millis() > (latest instanceof Own own ? own.loggedMillis : 0) + Timings.TAKE_STEP_MILLIS) {
+        && partitions.millis()
+            > (latest instanceof Own own ? own.loggedMillis : 0) + Timings.TAKE_STEP_MILLIS) {
       propose(WAIT);
     } else if (left > 0) {
       Futures.then(
@@ -311,7 +304,10 @@ final class Taking {
           result,
           logged -> {
             TakeStep step = TakeStep.CODEC.decode(logged.value());
-            latest = step.chooser() == chooser ? new Own(logged.number(), partitions.millis()) : new Others(logged.number());
+            latest =
+                step.chooser() == chooser
+                    ? new Own(logged.number(), partitions.millis())
+                    : new Others(logged.number());
             follow(step, choice);
           });
     }
@@ -446,7 +442,8 @@ final class Taking {
             hints.missed(order.search(), partition);
             missed.run();
           } else {
-            result.complete(was instanceof Sent sent ? outcome(sent, reply) : outcome(partition, reply));
+            result.complete(
+                was instanceof Sent sent ? outcome(sent, reply) : outcome(partition, reply));
           }
         });
   }
