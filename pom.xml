@@ -71,7 +71,7 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/sun.nio.ch=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- Where a test finds the launchers, the examples and the docs. -->
           <systemPropertyVariables><blackboard.home>${maven.multiModuleProjectDirectory}</blackboard.home></systemPropertyVariables>
         </configuration>

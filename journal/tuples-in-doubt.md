@@ -14,6 +14,7 @@ The guess cannot be made right, but it need not be made. The invariant is now: *
 |---|---|
 | Without a key | The reply is pinned while its handover is open. At a lapse its tuples, less those that went back, become rows of `DoubtList`, and a stub replaces the reply. |
 | With a key | The take stores a small row (`UnconfirmedTakes`), and the client sends `Confirm` once its caller has the tuples. After 3 s without it, the tuples are copied from the reply to the list. |
+| Over HTTP | A socket accepts megabytes for a dead caller, so the node confirms only what TCP has acknowledged (`web/Acknowledgement`). After 0.3 s it lets the handover lapse, so a slow reader holds nothing up. |
 | A late word of the taker | It acts only on what is still listed, so it needs no receipts and no limit in time. |
 | An operator's return | A late return, as before. It also takes the tuple out of the stored reply, so a taker that asks again does not get it too. |
 | Deploys | They ignore the list. A tuple is placed when it goes back. If its key has changed, the client stores it at the new partition, under an id that follows from the tuple's, and only then has it struck off. |
@@ -30,6 +31,8 @@ A row that was written or removed since its take never goes back, since that wou
 | Keep the pinned reply as the list | A backup needs single tuples, to place them in another count of partitions and to send large ones in pieces. |
 | Give keyed takes a handover too | A slow reader would hold up snapshots and runs, which a key has never done. |
 | Copy a keyed take's tuples at once | It doubles what every such take logs. |
+| Read `/proc/net/tcp` for acknowledgements | Each look lists all sockets, and a closed one is gone from it. A second descriptor needs a JVM flag, but costs two system calls a look. |
+| Take every reset for a doubt | A client that closes TLS with its last words unread resets in place of acknowledging. So an early reset counts as arrival, if all bytes had left once. |
 | Leave keyed takes out | A worker that dies does not know its key any more, so the timer would still delete tuples. |
 
 ## Cost

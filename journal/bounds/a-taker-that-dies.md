@@ -5,7 +5,7 @@ Two known issues said that a dead taker, or a dead node that took for HTTP calle
 **Nobody but the taker can say whether a listed tuple arrived.** In one history the reply reaches the caller, and its process dies before it says so. In the other it dies a moment sooner.
 The cluster gets the same messages in both. To return the tuple is wrong in the first, and to forget it in the second, so an operator must look at the taker's own records.
 
-**A confirmed tuple is the taker's.** If it dies before it has done anything with it, the work is lost.
+**A confirmed tuple is the taker's.** If it dies before it has done anything with it, the work is lost. Over HTTP the taker is whatever ends the TCP connection, so a reply that a proxy or the caller's kernel has accepted counts as delivered.
 
 | Try at refuting it | Why it fails |
 |---|---|

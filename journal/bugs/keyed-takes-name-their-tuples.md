@@ -8,4 +8,4 @@
 - **Considered.** Naming the tuples for every checking constructor would close the last race, and bring the starvation to ordinary records.
 - **Cost.** One more read for a keyed take of a record with such a constructor, a set or a map.
 - **Test.** `ManyTakersTest`, `TakesAcrossUpgradesTest`.
-- **Expected to fail.** Takers that lack a constant still take turns: 600 took 2.5 simulated seconds in place of 0.24. `TakesAcrossUpgradesTest.knownIssueKeyedTakersWithAnOlderEnumTakeTurns` shows that.
+- **Left until [0.7.0](keyed-take-consumes-refused-tuple.md).** Takers that lacked a constant still took turns: 600 took 2.5 simulated seconds in place of 0.24.

@@ -285,6 +285,14 @@ public final class HttpCall {
   }
 
   /**
+   * From a {@link #deliver} that has just said "sent": completes with true once the client's machine
+   * has the reply, and with false if that will never be known.
+   */
+  public CompletableFuture<Boolean> whenAcknowledged() {
+    return Acknowledgement.of(caller.channel());
+  }
+
+  /**
    * Has a {@link #deliver} ask once, on the connection's thread, when only a little of its reply is
    * left to send. Without a yes it is broken off, and its client has no whole reply.
    */

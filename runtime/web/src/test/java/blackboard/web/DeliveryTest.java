@@ -1,5 +1,11 @@
 package blackboard.web;
 
+import java.nio.charset.StandardCharsets;
+
+import org.junit.jupiter.api.condition.OS;
+
+import org.junit.jupiter.api.condition.EnabledOnOs;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -25,6 +31,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class DeliveryTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @EnabledOnOs(OS.LINUX)
+  void whatASocketHasAcceptedIsAcknowledgedOnlyOnceItHasArrived(boolean reads) throws Exception {
+    int length = 100_000;
+    var sent = new CompletableFuture<CompletableFuture<Boolean>>();
+    Routes routes =
+        new Routes().post("/take", Need.ANY_TOKEN, call -> call.deliver(Response.json("x".repeat(length)), _ -> sent.complete(call.whenAcknowledged())));
+    try (var server = WebServer.start(new WebServer.Options("127.0.0.1", 0, 1, 10, Optional.empty()), routes)) {
+      try (var client = new Socket()) {
+        client.setReceiveBufferSize(4096);
+        client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+        client.getOutputStream().write("POST /take HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        assertThat(sent.join()).isNotDone();
+        if (reads) assertThat(client.getInputStream().readAllBytes()).hasSizeGreaterThan(length);
+      }
+      assertThat(sent.join().get()).isEqualTo(reads);
+    }
+  }
+
   /** Under TLS 1.3 a client may say that it has closed, and keep TCP open for the answer. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -46,6 +46,7 @@ final class VanishingTakers {
                 .takeFor(match, most, Optional.empty(), Duration.ZERO)
                 .thenApply(it -> it))
         .thenCompose(held -> {
+          if (session.random.nextBoolean()) held.doubt();
           held.leaveInDoubt();
           List<Record> tuples = held.tuples().stream().map(Record.class::cast).toList();
           if (tuples.isEmpty()) return session.rest(200);

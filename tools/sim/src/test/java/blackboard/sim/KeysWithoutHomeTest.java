@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import blackboard.client.BlackboardException.Refused;
-
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.OldWrites;
 import blackboard.program.Schema;
@@ -76,20 +75,17 @@ class KeysWithoutHomeTest {
     chooseTwo(false);
   }
 
-
-
-
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatsGoOnWithoutTheirHomes(boolean withoutControlGroup) {
     chooseTwo(withoutControlGroup);
-    Runnable calls = () -> {
-      succeed(each(n -> space.once("job" + n).write(new Job(here, n), new Job(there, n))));
-      succeed(each(n -> space.once("take" + n).take(Match.of(Job.class).at((long) there))));
-      succeed(each(n -> space.once("row" + n).write(new Row(here, n))));
-      succeed(each(n -> space.once("gone" + n).remove(Match.of(Row.class).at((long) here), n)));
-    };
+    Runnable calls =
+        () -> {
+          succeed(each(n -> space.once("job" + n).write(new Job(here, n), new Job(there, n))));
+          succeed(each(n -> space.once("take" + n).take(Match.of(Job.class).at((long) there))));
+          succeed(each(n -> space.once("row" + n).write(new Row(here, n))));
+          succeed(each(n -> space.once("gone" + n).remove(Match.of(Row.class).at((long) here), n)));
+        };
     calls.run();
     Runnable mend = loseTwo();
     calls.run();
@@ -114,7 +110,8 @@ class KeysWithoutHomeTest {
   @Test
   void aNewKeyWaitsForItsHomeAndNoOtherPartition() {
     Runnable mend = loseTwo();
-    var calls = each(n -> space.within(Duration.ofMinutes(1)).once("k" + n).write(new Job(here, n)));
+    var calls =
+        each(n -> space.within(Duration.ofMinutes(1)).once("k" + n).write(new Job(here, n)));
     script.runFor(10 * SECONDS);
     assertThat(calls).anyMatch(CompletableFuture::isDone).anyMatch(it -> !it.isDone());
     mend.run();
@@ -136,7 +133,6 @@ class KeysWithoutHomeTest {
 
     assertThat(script.readAll(Job.class)).hasSize(KEYS);
   }
-
 
   @Test
   void aWriteDuringTheLossIsNotAppliedAgainAfterADeployThatMovesIt() {

@@ -81,7 +81,10 @@ class ManyTakersTest {
   void thoseThatNameTheirTuplesAreServedInAFewRounds() {
     var script = new Script(3, 1, new Jobs());
     script.await(script.space.write(jobs(1, 601)));
-    var takes = jobs(1, 601).stream().map(it -> script.space.once("k" + it).take(Match.of(Stricter.Job.class))).toList();
+    var takes =
+        jobs(1, 601).stream()
+            .map(it -> script.space.once("k" + it).take(Match.of(Stricter.Job.class)))
+            .toList();
     script.runFor(SECONDS);
     assertThat(takes).allMatch(it -> it.isDone() && it.join().isPresent());
   }

@@ -166,15 +166,14 @@ class TakesAcrossUpgradesTest {
         .isEqualTo(Collections.nCopies(51, voucher));
   }
 
-  /** Expected to fail: such takers all name the same few tuples, and most must try again. */
   @Test
-  void knownIssueKeyedTakersWithAnOlderEnumTakeTurns() {
+  void keyedTakersWithAnOlderEnumDoNotTakeTurns() {
     AsyncSpace older = upgrade(new Paying());
     AsyncSpace newer = upgrade(new Vouchers());
     long usualNanos = timeOfKeyedTakers(newer, new Vouchers.Order(1, Vouchers.Pay.CARD));
     assertThat(usualNanos).isLessThan(SECONDS);
     assertThat(timeOfKeyedTakers(older, new Paying.Order(1, Paying.Pay.CARD)))
-        .isGreaterThan(3 * usualNanos);
+        .isLessThan(2 * usualNanos);
   }
 
   private long timeOfKeyedTakers(AsyncSpace space, Record order) {

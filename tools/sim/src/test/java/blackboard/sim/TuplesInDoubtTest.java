@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -159,6 +160,23 @@ class TuplesInDoubtTest {
     assertThat(got.tuples()).containsExactly(new Mail(1, 2));
     assertThat(stored(script.space)).containsExactly(new Mail(1, 1));
     assertThat(listed(script.space)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+  void aHolderThatCannotTellYetHoldsNothingUpAndDecidesLater(boolean inRuns, int kept) {
+    begin(inRuns, false);
+    Handover<?> held = holdAll(List.of(new Count(1, 100))).getFirst();
+    held.doubt();
+    var counted = script.space.count(Match.of(Count.class));
+    script.runFor(SECONDS / 2);
+    assertThat(counted).isCompletedWithValue(0L);
+    assertThat(listed(script.space)).hasSize(1);
+    held.keep(kept);
+    script.runFor(SECONDS);
+
+    assertThat(listed(script.space)).isEmpty();
+    assertThat(stored(script.space)).hasSize(1 - kept);
   }
 
   @Test

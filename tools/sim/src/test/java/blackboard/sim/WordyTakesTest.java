@@ -1,19 +1,11 @@
 package blackboard.sim;
 
-import java.util.concurrent.CompletableFuture;
-
-import java.util.function.Function;
-
-import java.util.Optional;
-
-import blackboard.client.BlackboardException.Reason;
-
-import blackboard.client.takes.Handover;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
+import blackboard.client.takes.Handover;
 import blackboard.client.transport.ReplyRoom;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
@@ -21,6 +13,9 @@ import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class WordyTakesTest {
@@ -57,11 +52,21 @@ class WordyTakesTest {
         heapBytes -> {
           var memory = new Account(heapBytes);
           var room = new ReplyRoom(memory, memory.open(Use.REPLIES));
-          return script.space.charging(room).once("batch").takeFor(Match.of(Report.class), 1, Optional.empty(), Duration.ZERO, _ -> room.measure(1_000_000L * state.name().length()));
+          return script
+              .space
+              .charging(room)
+              .once("batch")
+              .takeFor(
+                  Match.of(Report.class),
+                  1,
+                  Optional.empty(),
+                  Duration.ZERO,
+                  _ -> room.measure(1_000_000L * state.name().length()));
         };
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(Depot.failureOf(script, takeAtServerOf.apply(96L << 20)).reason()).isEqualTo(Reason.TOO_LARGE);
+      assertThat(Depot.failureOf(script, takeAtServerOf.apply(96L << 20)).reason())
+          .isEqualTo(Reason.TOO_LARGE);
       assertThat(script.await(script.space.count(Match.of(Report.class)))).isOne();
     }
     assertThat(script.await(takeAtServerOf.apply(1L << 30)).tuples()).hasSize(1);

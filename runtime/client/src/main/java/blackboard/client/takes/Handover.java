@@ -11,6 +11,7 @@ import blackboard.client.context.OpenTakes;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Decoding;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Lease;
@@ -37,6 +38,7 @@ public final class Handover<T> implements OpenTakes.Undecided {
   private enum Then {
     GO_ON,
     EARMARK,
+    DOUBT,
     END
   }
 
@@ -199,6 +201,25 @@ public final class Handover<T> implements OpenTakes.Undecided {
     }
   }
 
+  /** Whether its partition lists the tuples if it is never told that they arrived. */
+  public boolean canBeInDoubt() {
+    return outcome.reply() instanceof Reply.Delivered it
+        ? it.unconfirmed().isPresent()
+        : holdsOthersUp() && space.client.level().has(FormatChange.TUPLES_IN_DOUBT);
+  }
+
+  /**
+   * For a holder that may not know for long: what is on offer is listed now, and holds nothing up.
+   */
+  public synchronized void doubt() {
+    if (successor != null) {
+      successor.doubt();
+    } else if (!decided && holdsOthersUp() && canBeInDoubt()) {
+      prolonging.goOnFor(0);
+      goingBack = inTurn(new BitSet(), Then.DOUBT);
+    }
+  }
+
   /** For a holder that will never know whether the tuples arrived. They fall into doubt. */
   public synchronized void leaveInDoubt() {
     if (!decided) {
@@ -283,7 +304,8 @@ public final class Handover<T> implements OpenTakes.Undecided {
                     then == Then.END,
                     take,
                     isOld,
-                    then == Then.EARMARK)));
+                    then == Then.EARMARK,
+                    then == Then.DOUBT)));
   }
 
   private Leased<T> leased(T tuple, int index) {

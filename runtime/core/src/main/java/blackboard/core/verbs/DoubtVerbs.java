@@ -42,11 +42,10 @@ record DoubtVerbs(
     var take = new TakeId(handover, stored.session(), stored.sequence());
     Set<Position> returned = Set.copyOf(stored.returned());
     boolean isLate = TakeVerbs.hasLeftVersionOf(stored, ledger);
-    long takenMillis = context.clockMillis - Timings.HANDOVER_MILLIS;
     for (Away tuple :
         Returns.handed(context.store, take.session(), take.sequence(), handover).orElseThrow()) {
       if (!returned.contains(tuple.position())) {
-        var doubt = new Doubt(take, stored.type(), tuple, takenMillis, false);
+        var doubt = new Doubt(take, stored.type(), tuple, context.clockMillis, false);
         DoubtId id = list().add(doubt);
         list().noteVacancy(doubt, schema.layout());
         if (isLate) {

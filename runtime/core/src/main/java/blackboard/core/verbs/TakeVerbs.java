@@ -191,6 +191,10 @@ record TakeVerbs(
     if (end.isWhole()) {
       handovers.end(end.handover());
       earmarks.end(end.handover());
+    } else if (end.lapses() && open.filter(Handovers.Stored::keepsDoubts).isPresent()) {
+      doubts.lapsed(
+          end.handover(), handovers.find(end.handover()).orElseThrow(), turn.engine().schema());
+      handovers.end(end.handover());
     } else if (end.earmarks()) {
       handovers.end(end.handover());
       TupleType type = turn.engine().schema().type(end.type());

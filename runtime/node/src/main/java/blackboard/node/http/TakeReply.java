@@ -1,5 +1,7 @@
 package blackboard.node.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
-/** The reply to a take or a lease. Only the tuples that are sent in it are kept. */
+/** The reply to a take or a lease. Only the tuples that reach its caller are kept. */
 record TakeReply(
     SpaceCall to,
     Handover<Record> taken,
@@ -33,6 +35,9 @@ record TakeReply(
 
   /** Other takes wait for the reply to be sent, so its client may read nothing for only so long. */
   private static final Duration MAX_STALL = Duration.ofSeconds(10);
+
+  /** TCP may put an acknowledgement off for 200 ms. After this, others wait for it no longer. */
+  private static final Duration MAX_ACKNOWLEDGEMENT = Duration.ofMillis(300);
 
   CompletableFuture<Response> send() {
     List<Leased<Record>> all = taken.leased();
@@ -59,7 +64,31 @@ record TakeReply(
       to.call().unlessSentIn(MAX_HOLD, taken::setDown);
       to.call().askBeforeEnd(taken::pickUp);
     }
-    return to.call().deliver(reply, sent -> taken.keep(sent ? count : 0));
+    return to.call().deliver(reply, sent -> {
+      if (sent && taken.canBeInDoubt()) {
+        keepOnceAcknowledged(count);
+      } else {
+        taken.keep(sent ? count : 0);
+      }
+    });
+  }
+
+  private void keepOnceAcknowledged(int count) {
+    CompletableFuture<Boolean> acknowledged = to.call().whenAcknowledged();
+    var _ = acknowledged.thenAccept(arrived -> {
+      if (arrived) {
+        taken.keep(count);
+      } else {
+        taken.doubt();
+        taken.leaveInDoubt();
+      }
+    });
+    if (!acknowledged.isDone()) {
+      // A copy, so that the timer goes as soon as the answer has come.
+      var _ = acknowledged.copy().completeOnTimeout(false, MAX_ACKNOWLEDGEMENT.toMillis(), MILLISECONDS).thenRun(() -> {
+        if (!acknowledged.isDone()) taken.doubt();
+      });
+    }
   }
 
   /** At least one, so that a tuple that cannot be written fails the call once it is the first. */

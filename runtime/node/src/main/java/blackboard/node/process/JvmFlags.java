@@ -76,6 +76,8 @@ public final class JvmFlags {
     Optional<Long> usersHeapBytes = heapBytesIn(usersOptions);
     List<String> flags = new ArrayList<>();
     flags.add("--enable-native-access=ALL-UNNAMED");
+    // Without it, a take over HTTP would count as delivered once its socket has accepted the reply.
+    flags.add("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED");
     flags.add("--sun-misc-unsafe-memory-access=allow");
     flags.add("-XX:+UseCompactObjectHeaders");
     // Or a rule that fails often would be parked with neither its message nor its line.

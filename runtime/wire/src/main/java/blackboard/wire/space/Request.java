@@ -160,6 +160,7 @@ public sealed interface Request {
    *     tuples only if the partition still knows that it has not.
    * @param earmarks whether the taker will come for the returned tuples again. Then the handover
    *     holds nothing up any more, and until its end other takes pass over them.
+   * @param lapses whether the other tuples are in doubt from now on, as after a silence
    */
   record EndHandover(
       RequestId id,
@@ -169,8 +170,21 @@ public sealed interface Request {
       boolean isWhole,
       OptionalLong take,
       boolean isOld,
-      boolean earmarks)
-      implements Change {}
+      boolean earmarks,
+      @Since(7) boolean lapses)
+      implements Change {
+    public EndHandover(
+        RequestId id,
+        long handover,
+        int type,
+        List<Away> returned,
+        boolean isWhole,
+        OptionalLong take,
+        boolean isOld,
+        boolean earmarks) {
+      this(id, handover, type, returned, isWhole, take, isOld, earmarks, false);
+    }
+  }
 
   /** All that a take under an idempotency key got has arrived. Gets {@link Reply.Saved}. */
   @Since(7)
