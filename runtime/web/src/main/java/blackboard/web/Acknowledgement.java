@@ -18,7 +18,8 @@ final class Acknowledgement {
   private static final long AFTER_CLOSE_MILLIS = 10_000;
 
   private static final ScheduledExecutorService LOOKS =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("acknowledgements").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("acknowledgements").daemon().factory());
 
   private final Channel channel;
   private final HeldSocket socket;
@@ -33,7 +34,9 @@ final class Acknowledgement {
     first = socket.counters();
   }
 
-  /** On the channel's thread. False if it will never be known; true at once if it cannot be seen. */
+  /**
+   * On the channel's thread. False if it will never be known; true at once if it cannot be seen.
+   */
   static CompletableFuture<Boolean> of(Channel channel) {
     return HeldSocket.of(channel)
         .map(socket -> {
@@ -45,12 +48,16 @@ final class Acknowledgement {
   }
 
   private void judge(HeldSocket.Counters now) {
-    if (now.openBytes() == 0 || now.acknowledgedBytes() >= first.acknowledgedBytes() + first.openBytes()) {
+    if (now.openBytes() == 0
+        || now.acknowledgedBytes() >= first.acknowledgedBytes() + first.openBytes()) {
       end(true);
     } else if (now.isBroken()) {
       // A client that reads its reply and closes, with TLS's last words unread, resets in place of
       // acknowledging. One that was cut off has had the reply sent to it again.
-      end(now.unsentBytes() == 0 && now.retransmissions() == first.retransmissions() && waitedMillis < 2 * LONGEST_GAP_MILLIS);
+      end(
+          now.unsentBytes() == 0
+              && now.retransmissions() == first.retransmissions()
+              && waitedMillis < 2 * LONGEST_GAP_MILLIS);
     } else if (closedMillis >= AFTER_CLOSE_MILLIS) {
       end(false);
     } else {

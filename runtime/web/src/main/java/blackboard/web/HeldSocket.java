@@ -30,9 +30,20 @@ final class HeldSocket implements AutoCloseable {
    * @param unsentBytes those of them that have never left
    * @param isBroken whether the connection was reset or has timed out
    */
-  record Counters(long acknowledgedBytes, int openBytes, int unsentBytes, int retransmissions, boolean isBroken) {}
+  record Counters(
+      long acknowledgedBytes,
+      int openBytes,
+      int unsentBytes,
+      int retransmissions,
+      boolean isBroken) {}
 
-  private record Calls(MethodHandle descriptor, MethodHandle dup, MethodHandle close, MethodHandle shutdown, MethodHandle ioctl, MethodHandle getsockopt) {}
+  private record Calls(
+      MethodHandle descriptor,
+      MethodHandle dup,
+      MethodHandle close,
+      MethodHandle shutdown,
+      MethodHandle ioctl,
+      MethodHandle getsockopt) {}
 
   private static final long SIOCOUTQ = 0x5411;
   private static final int IPPROTO_TCP = 6;
@@ -59,7 +70,9 @@ final class HeldSocket implements AutoCloseable {
 
   /** On the channel's thread. Empty if it has closed, or this process cannot tell. */
   static Optional<HeldSocket> of(Channel channel) {
-    if (CALLS.isEmpty() || !channel.isOpen() || !(channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket)) {
+    if (CALLS.isEmpty()
+        || !channel.isOpen()
+        || !(channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket)) {
       return Optional.empty();
     }
     Calls calls = CALLS.get();
@@ -74,7 +87,9 @@ final class HeldSocket implements AutoCloseable {
       MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, INFO_BYTES);
       int _ = call(() -> (int) calls.ioctl.invokeExact(descriptor, SIOCOUTQ, open));
-      int _ = call(() -> (int) calls.getsockopt.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length));
+      int _ =
+          call(() ->
+              (int) calls.getsockopt.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length));
       return new Counters(
           info.get(JAVA_LONG, BYTES_ACKED),
           open.get(JAVA_INT, 0),
@@ -109,14 +124,22 @@ final class HeldSocket implements AutoCloseable {
   private static Optional<Calls> link() {
     if (!System.getProperty("os.name").equals("Linux")) return Optional.empty();
     try {
-      MethodHandle descriptor = MethodHandles.lookup().findVirtual(Class.forName("sun.nio.ch.SelChImpl"), "getFDVal", MethodType.methodType(int.class));
+      MethodHandle descriptor =
+          MethodHandles.lookup()
+              .findVirtual(
+                  Class.forName("sun.nio.ch.SelChImpl"),
+                  "getFDVal",
+                  MethodType.methodType(int.class));
       return Optional.of(
           new Calls(
               descriptor,
               function("dup", signature(JAVA_INT)),
               function("close", signature(JAVA_INT)),
               function("shutdown", signature(JAVA_INT, JAVA_INT)),
-              function("ioctl", signature(JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2)),
+              function(
+                  "ioctl",
+                  signature(JAVA_INT, JAVA_LONG, ADDRESS),
+                  Linker.Option.firstVariadicArg(2)),
               function("getsockopt", signature(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS))));
     } catch (ReflectiveOperationException _) {
       return Optional.empty();
@@ -128,7 +151,8 @@ final class HeldSocket implements AutoCloseable {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
+  private static MethodHandle function(
+      String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
   }

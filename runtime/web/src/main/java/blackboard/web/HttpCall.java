@@ -285,8 +285,8 @@ public final class HttpCall {
   }
 
   /**
-   * From a {@link #deliver} that has just said "sent": completes with true once the client's machine
-   * has the reply, and with false if that will never be known.
+   * From a {@link #deliver} that has just said "sent": completes with true once the client's
+   * machine has the reply, and with false if that will never be known.
    */
   public CompletableFuture<Boolean> whenAcknowledged() {
     return Acknowledgement.of(caller.channel());

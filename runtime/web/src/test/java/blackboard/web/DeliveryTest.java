@@ -1,11 +1,5 @@
 package blackboard.web;
 
-import java.nio.charset.StandardCharsets;
-
-import org.junit.jupiter.api.condition.OS;
-
-import org.junit.jupiter.api.condition.EnabledOnOs;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -17,6 +11,7 @@ import blackboard.wire.access.Need;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,12 +35,24 @@ class DeliveryTest {
     int length = 100_000;
     var sent = new CompletableFuture<CompletableFuture<Boolean>>();
     Routes routes =
-        new Routes().post("/take", Need.ANY_TOKEN, call -> call.deliver(Response.json("x".repeat(length)), _ -> sent.complete(call.whenAcknowledged())));
-    try (var server = WebServer.start(new WebServer.Options("127.0.0.1", 0, 1, 10, Optional.empty()), routes)) {
+        new Routes()
+            .post(
+                "/take",
+                Need.ANY_TOKEN,
+                call ->
+                    call.deliver(
+                        Response.json("x".repeat(length)),
+                        _ -> sent.complete(call.whenAcknowledged())));
+    try (var server =
+        WebServer.start(new WebServer.Options("127.0.0.1", 0, 1, 10, Optional.empty()), routes)) {
       try (var client = new Socket()) {
         client.setReceiveBufferSize(4096);
         client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
-        client.getOutputStream().write("POST /take HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        client
+            .getOutputStream()
+            .write(
+                "POST /take HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+                    .getBytes(StandardCharsets.US_ASCII));
         assertThat(sent.join()).isNotDone();
         if (reads) assertThat(client.getInputStream().readAllBytes()).hasSizeGreaterThan(length);
       }

@@ -1,8 +1,7 @@
 package blackboard.node.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -64,30 +63,38 @@ record TakeReply(
       to.call().unlessSentIn(MAX_HOLD, taken::setDown);
       to.call().askBeforeEnd(taken::pickUp);
     }
-    return to.call().deliver(reply, sent -> {
-      if (sent && taken.canBeInDoubt()) {
-        keepOnceAcknowledged(count);
-      } else {
-        taken.keep(sent ? count : 0);
-      }
-    });
+    return to.call()
+        .deliver(
+            reply,
+            sent -> {
+              if (sent && taken.canBeInDoubt()) {
+                keepOnceAcknowledged(count);
+              } else {
+                taken.keep(sent ? count : 0);
+              }
+            });
   }
 
   private void keepOnceAcknowledged(int count) {
     CompletableFuture<Boolean> acknowledged = to.call().whenAcknowledged();
-    var _ = acknowledged.thenAccept(arrived -> {
-      if (arrived) {
-        taken.keep(count);
-      } else {
-        taken.doubt();
-        taken.leaveInDoubt();
-      }
-    });
+    var _ =
+        acknowledged.thenAccept(arrived -> {
+          if (arrived) {
+            taken.keep(count);
+          } else {
+            taken.doubt();
+            taken.leaveInDoubt();
+          }
+        });
     if (!acknowledged.isDone()) {
       // A copy, so that the timer goes as soon as the answer has come.
-      var _ = acknowledged.copy().completeOnTimeout(false, MAX_ACKNOWLEDGEMENT.toMillis(), MILLISECONDS).thenRun(() -> {
-        if (!acknowledged.isDone()) taken.doubt();
-      });
+      var _ =
+          acknowledged
+              .copy()
+              .completeOnTimeout(false, MAX_ACKNOWLEDGEMENT.toMillis(), MILLISECONDS)
+              .thenRun(() -> {
+                if (!acknowledged.isDone()) taken.doubt();
+              });
     }
   }
 

@@ -117,7 +117,9 @@ final class TupleVerbs {
       Function<List<Leased<Record>>, Map<String, ?>> moreFields) {
     to.requireRightToConsume();
     return to.call()
-        .whileConnected(to.once().takeFor(match, to.count("max_tuples", 1), lease, to.waiting(0), to::meteredReply))
+        .whileConnected(
+            to.once()
+                .takeFor(match, to.count("max_tuples", 1), lease, to.waiting(0), to::meteredReply))
         .thenCompose(taken -> new TakeReply(to, taken, moreFields).send());
   }
 
