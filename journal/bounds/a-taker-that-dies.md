@@ -13,4 +13,4 @@ The cluster gets the same messages in both. To return the tuple is wrong in the 
 | Confirm before the caller gets the tuple | A death in between then loses a tuple that is not even listed. |
 | Keep confirmed tuples for a while too | Every take would be listed, and the list would say nothing. |
 
-`tools/bounds/dead-taker-leaves-tuple-in-doubt` and `node-kill-leaves-takes-in-doubt` kill real takers and nodes, and find each tuple with its taker, in the space or in the list. With `CONTROL=1` they do not look at the list, and miss some.
+`tools/bounds/dead-taker-leaves-tuple-in-doubt` and its two neighbours kill real takers and nodes, or drop a reply, and find each tuple with its taker, in the space or in the list. With `CONTROL=1` they do not look at the list, and miss some.

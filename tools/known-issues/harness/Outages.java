@@ -100,34 +100,6 @@ public class Outages extends Lab {
     return false;
   }
 
-  static boolean keyUsedTwice() throws Exception {
-    Space space = jobs(5);
-    LongStream.range(0, 320)
-        .mapToObj(i -> space.once("key" + i).async().write(new Job(i % LANES, i)))
-        .toList()
-        .forEach(CompletableFuture::join);
-    if (!CONTROL) {
-      kill(3);
-      kill(4);
-    }
-    long lane = liveLanes(space).getFirst();
-    long accepted =
-        LongStream.range(0, 320)
-            .mapToObj(
-                i ->
-                    space
-                        .once("key" + i)
-                        .within(seconds(15))
-                        .async()
-                        .write(new Job(lane, 1000 + i))
-                        .handle((_, e) -> e == null))
-            .toList()
-            .stream()
-            .filter(CompletableFuture::join)
-            .count();
-    say(accepted + " of 320 different writes under a used key were accepted");
-    return accepted > 0;
-  }
 
   static boolean takeAtLostPartition() throws Exception {
     Space space = jobs(5);
@@ -323,8 +295,6 @@ public class Outages extends Lab {
         Map.<String, Callable<Boolean>>of(
                 "deadTaker",
                 Outages::deadTaker,
-                "keyUsedTwice",
-                Outages::keyUsedTwice,
                 "takeAtLostPartition",
                 Outages::takeAtLostPartition)
             .get(System.getProperty("case")));
