@@ -1,5 +1,6 @@
 package meridian.directions;
 
+import meridian.index.position.Trips;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -91,6 +92,7 @@ public final class Itinerary {
   private final RoadIndex index;
   private final Passages passages;
   private final Map<Ends, Route> known = new HashMap<>();
+  private Trips.KnownEnds knownEnds = new Trips.KnownEnds();
 
   private Itinerary(RoadIndex index) {
     this.index = index;
@@ -150,6 +152,7 @@ public final class Itinerary {
 
   private List<Plan> extend(List<Plan> plans, Onward leaving, List<Pose> arrivals) {
     known.clear();
+    knownEnds = new Trips.KnownEnds();
     Map<Pose, Plan> best = new LinkedHashMap<>();
     for (Plan plan : plans) {
       for (Departure departure : passages.departures(plan.arrival, leaving == Onward.STRAIGHT)) {
@@ -217,6 +220,6 @@ public final class Itinerary {
   private Route route(Pose from, Pose to, boolean swingsRound) {
     return known.computeIfAbsent(
         swingsRound ? new Ends(from.swingingRound(), to.swingingRound()) : new Ends(from, to),
-        ends -> index.leg(ends.from, ends.to));
+        ends -> index.leg(ends.from, ends.to, knownEnds));
   }
 }

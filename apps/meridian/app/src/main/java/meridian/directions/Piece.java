@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import meridian.graph.SplitMap;
 import meridian.graph.Street;
 import meridian.index.RoadIndex;
 import meridian.index.Route;
@@ -71,7 +70,7 @@ public record Piece(
       long millis =
           turn == turns.length - 1
               ? left
-              : Math.min(left, usual.orElse(SplitMap.GUARDED_TURN_MILLIS));
+              : Math.min(left, usual.orElse(0));
       int before = Math.max(0, at - 1 - skipped);
       pieces.set(before, pieces.get(before).plus(millis));
       left -= millis;

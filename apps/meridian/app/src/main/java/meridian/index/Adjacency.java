@@ -1,5 +1,6 @@
 package meridian.index;
 
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.Arrays;
@@ -17,9 +18,15 @@ public final class Adjacency {
   private final Tables tables;
   private final boolean forward;
 
-  /** For each cell that has been read, where its edges lead the search from each vertex. */
-  private final LongObjectHashMap<LongObjectHashMap<LongArrayList>> stepsByCell =
-      new LongObjectHashMap<>();
+  /**
+   * Where a cell's edges lead the search.
+   *
+   * @param first for each of the cell's vertices, where its steps begin; last, their count
+   * @param closed by vertex, since a closed edge may have left the cell's shape
+   */
+  private record Steps(int[] first, long[] next, LongObjectHashMap<LongArrayList> closed) {}
+
+  private final LongObjectHashMap<Steps> stepsByCell = new LongObjectHashMap<>();
 
   public Adjacency(Tables tables, boolean forward) {
     this.tables = tables;
@@ -53,12 +60,16 @@ public final class Adjacency {
   }
 
   private void stepsBelow(Shape cell, long vertex, LongConsumer next) {
-    LongArrayList steps = stepsIn(cell).get(vertex);
-    if (steps != null) {
-      Arrays.stream(steps.buffer, 0, steps.size()).forEach(next);
+    Steps steps = stepsIn(cell);
+    int local = localIn(cell, vertex);
+    for (int step = steps.first[local]; step < steps.first[local + 1]; step++) {
+      next.accept(steps.next[step]);
+    }
+    LongArrayList closed = steps.closed.get(vertex);
+    if (closed != null) {
+      Arrays.stream(closed.buffer, 0, closed.size()).forEach(next);
     }
     long[] children = cell.children().cells();
-    int local = localIn(cell, vertex);
     for (int child = 0; child < children.length; child++) {
       if (cell.positionIn(child, local) >= 0) {
         stepsBelow(tables.shape(children[child]), vertex, next);
@@ -77,30 +88,46 @@ public final class Adjacency {
             .orElseThrow();
   }
 
-  private LongObjectHashMap<LongArrayList> stepsIn(Shape cell) {
-    LongObjectHashMap<LongArrayList> known = stepsByCell.get(cell.cell());
-    if (known != null) {
-      return known;
+  private Steps stepsIn(Shape cell) {
+    Steps steps = stepsByCell.get(cell.cell());
+    if (steps == null) {
+      steps = read(cell, tables.weights(cell.cell()));
+      stepsByCell.put(cell.cell(), steps);
     }
-    var steps = new LongObjectHashMap<LongArrayList>();
-    Weights weights = tables.weights(cell.cell());
+    return steps;
+  }
+
+  /** Each vertex's steps are filled in from the last place to the first. */
+  private Steps read(Shape cell, Weights weights) {
+    int[] first = new int[cell.vertices().length + 1];
+    forEachEdge(cell, weights, (from, _) -> first[from]++);
+    for (int vertex = 1; vertex < first.length; vertex++) {
+      first[vertex] += first[vertex - 1];
+    }
+    long[] next = new long[first[first.length - 1]];
+    forEachEdge(cell, weights, (from, to) -> next[--first[from]] = cell.vertices()[to]);
+    var closed = new LongObjectHashMap<LongArrayList>();
+    for (Closure closure : weights.allClosures()) {
+      if (closure.beneath() != ABSENT) {
+        add(closed, closure.from(), closure.to());
+      }
+    }
+    return new Steps(first, next, closed);
+  }
+
+  /** Shows each edge in the direction of the search, by its ends' numbers in the cell. */
+  private void forEachEdge(Shape cell, Weights weights, IntIntProcedure out) {
     Shape.Edges edges = cell.edges();
-    for (int low = 0; low < cell.real(); low++) {
+    int real = cell.real();
+    for (int low = 0; low < real; low++) {
       for (int slot = 2 * edges.start()[low]; slot < 2 * edges.start()[low + 1]; slot++) {
         int high = edges.heads()[slot / 2];
-        if (high < cell.real() && isUsed(cell, weights, slot)) {
-          boolean up = slot % 2 == 0;
-          add(steps, cell.vertices()[up ? low : high], cell.vertices()[up ? high : low]);
+        if (high < real && isUsed(cell, weights, slot)) {
+          boolean up = (slot % 2 == 0) == forward;
+          out.apply(up ? low : high, up ? high : low);
         }
       }
     }
-    for (Closure closure : weights.allClosures()) {
-      if (closure.beneath() != ABSENT) {
-        add(steps, closure.from(), closure.to());
-      }
-    }
-    stepsByCell.put(cell.cell(), steps);
-    return steps;
   }
 
   private void add(LongObjectHashMap<LongArrayList> steps, long tail, long head) {

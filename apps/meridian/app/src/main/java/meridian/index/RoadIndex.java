@@ -329,9 +329,9 @@ public final class RoadIndex {
   }
 
   /** The route, with its path, of a car that may have come some way already. It needs streets. */
-  public Route leg(Pose from, Pose to) {
+  public Route leg(Pose from, Pose to, Trips.KnownEnds known) {
     refuseIfDamaged();
-    return best(from, to, Detail.PATH);
+    return answer(from, new Trips(tables, nodes).between(from, to, searches(Detail.PATH), known), to);
   }
 
   private Route best(Snap from, Snap to, Detail detail) {
@@ -342,7 +342,14 @@ public final class RoadIndex {
   }
 
   private Route best(Pose from, Pose to, Detail detail) {
-    Route cheapest = new Trips(tables, nodes).between(from, to, bound -> search(bound, detail));
+    return answer(from, new Trips(tables, nodes).between(from, to, searches(detail)), to);
+  }
+
+  private Trips.Searches searches(Detail detail) {
+    return (bound, withDetail) -> search(bound, withDetail ? detail : Detail.NONE);
+  }
+
+  private Route answer(Pose from, Route cheapest, Pose to) {
     return zones.answer(
         zones.leavingFreely(from, cheapest), () -> zones.networks(from.place()), to.place());
   }

@@ -89,10 +89,13 @@ class ItineraryTest {
                 v != graph.tail(edge) && (graph.edge(node, v) >= 0 || graph.edge(v, node) >= 0))
             .toArray();
     long id = graph.ids()[node];
-    if (circles.contains(id) || Arrays.stream(others).allMatch(v -> graph.edge(node, v) < 0)) {
+    boolean isMain = onMainRoads.contains(id);
+    if (circles.contains(id)) {
       return 20_000;
+    } else if (Arrays.stream(others).allMatch(v -> graph.edge(node, v) < 0)) {
+      return isMain ? 60_000 : 20_000;
     }
-    return others.length > 1 && !onMainRoads.contains(id) ? 60_000 : NEVER;
+    return others.length == 1 ? NEVER : isMain ? 600_000 : 60_000;
   }
 
   /** Each time is that at which the car enters a segment, having passed the stops so far. */

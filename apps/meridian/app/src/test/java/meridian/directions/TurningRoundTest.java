@@ -76,13 +76,13 @@ class TurningRoundTest {
       textBlock =
           """
           highway=trunk > highway=service > 0.3 > [2, 3, 5, 3, 2, 1] > 20000
-          highway=trunk > highway=residential > 9 > [2, 3, 5, 3, 2, 1] > 20000
-          highway=secondary > highway=service,access=private > 0.3 > [2, 3, 4, 3, 2, 1] > 20000
+          highway=trunk > highway=residential > 7 > [2, 3, 5, 3, 2, 1] > 20000
+          highway=secondary > highway=service,access=private > 0.3 > [2, 3, 2, 1] > 600000
           highway=tertiary > highway=service > 0.3 > [2, 3, 5, 3, 2, 1] > 20000
           highway=tertiary > highway=residential > 9 > [2, 3, 2, 1] > 60000
-          highway=tertiary > highway=primary > 9 > [2, 3, 5, 3, 2, 1] > 20000
+          highway=tertiary > highway=primary > 9 > [2, 3, 5, 3, 2, 1] > 60000
           """)
-  void aCarTurnsInAJunctionOnlyOffMainRoads(
+  void aCarTurnsInAJunctionOfAMainRoadOnlyAsALastResort(
       String road, String side, double length, String path, int millis) {
     road(road, "");
     map.node(5, 3, length, "").way(3, side, 3, 5);
@@ -104,7 +104,7 @@ class TurningRoundTest {
     RoadIndex index = load();
     index.traffic(List.of(new TrafficRow(3, 4, TrafficRow.CLOSED))).tuples().forEach(space::write);
     space.runInStages();
-    assertTurns(index, reroute(index), "[2, 3, 2, 1]", 20_000);
+    assertTurns(index, reroute(index), "[2, 3, 2, 1]", 60_000);
   }
 
   private void ringAtThirdNode() {

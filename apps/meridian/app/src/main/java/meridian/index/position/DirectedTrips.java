@@ -3,14 +3,13 @@ package meridian.index.position;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import meridian.index.Nodes;
 import meridian.index.Route;
 import meridian.index.position.Moves.Car;
 import meridian.index.position.Trips.Side;
 import meridian.index.position.Trips.Stop;
 import meridian.index.position.Vicinity.Gates;
-import meridian.index.search.Search;
 import meridian.rules.Times;
 
 /**
@@ -31,18 +30,28 @@ final class DirectedTrips {
     return own == null ? Vicinity.of(end, moves) : own;
   }
 
-  /** {@code searches} gives a search for the costs below a bound. */
-  Route between(Stop start, Stop finish, LongFunction<Search> searches) {
-    Route best = direct(start, finish, true);
+  Route between(Stop start, Stop finish, Trips.Searches searches) {
+    Route direct = direct(start, finish, true);
+    List<Gates> exits = vicinity(start).gates();
     List<Gates> entrances = vicinity(finish).gates();
-    for (Gates out : vicinity(start).gates()) {
+    // A path costs more than a search, so only the best pair of gates gets one.
+    boolean hasChoice = exits.size() * entrances.size() > 1;
+    long bound = direct.reachable() ? direct.time() : Times.NEVER;
+    Supplier<Route> best = () -> direct;
+    for (Gates out : exits) {
       for (Gates in : entrances) {
-        long bound = best.reachable() ? best.time() : Times.NEVER;
-        Route found = searches.apply(bound).between(out.terminal(), in.terminal());
-        best = best.orFaster(found.path().length == 0 ? found : extended(out, found, in));
+        Route found = searches.below(bound, !hasChoice).between(out.terminal(), in.terminal());
+        if (found.reachable() && found.time() < bound) {
+          bound = found.time();
+          best = () -> extended(out, hasChoice ? again(out, found, in, searches) : found, in);
+        }
       }
     }
-    return best;
+    return best.get();
+  }
+
+  private static Route again(Gates out, Route found, Gates in, Trips.Searches searches) {
+    return searches.below(found.time() + 1, true).between(out.terminal(), in.terminal());
   }
 
   /** The best route that needs no search of the index, with its length. */
@@ -81,6 +90,9 @@ final class DirectedTrips {
   }
 
   private Route extended(Gates out, Route found, Gates in) {
+    if (found.path().length == 0) {
+      return found;
+    }
     Route route = new FreeLoops(nodes).droppedFrom(found, in.terminal());
     Visit first =
         out.visits().stream()

@@ -1,5 +1,7 @@
 package meridian.index.position;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
-import java.util.function.LongFunction;
 import meridian.graph.Copy;
 import meridian.index.Adjacency;
 import meridian.index.Homes;
@@ -65,19 +66,36 @@ public record Trips(Tables tables, Nodes nodes) {
     }
   }
 
-  /**
-   * The cheapest route, with its cost in place of its time.
-   *
-   * @param searches gives a search for the costs below a bound
-   */
-  public Route between(Pose from, Pose to, LongFunction<Search> searches) {
-    Stop start = stop(from, Snap.End.START);
-    Stop finish = stop(to, Snap.End.FINISH);
+  /** Makes the searches of one lookup. */
+  public interface Searches {
+    /** For the costs below a bound. Without detail, it finds only the cost. */
+    Search below(long bound, boolean withDetail);
+  }
+
+  /** Remembers the ends of trips, for a caller that tries each with several others. */
+  public static final class KnownEnds {
+    private final Map<Pose, Stop> starts = new HashMap<>();
+    private final Map<Pose, Stop> finishes = new HashMap<>();
+  }
+
+  /** The cheapest route, with its cost in place of its time. */
+  public Route between(Pose from, Pose to, Searches searches) {
+    return between(stop(from, Snap.End.START), stop(to, Snap.End.FINISH), searches);
+  }
+
+  public Route between(Pose from, Pose to, Searches searches, KnownEnds known) {
+    return between(
+        known.starts.computeIfAbsent(from, _ -> stop(from, Snap.End.START)),
+        known.finishes.computeIfAbsent(to, _ -> stop(to, Snap.End.FINISH)),
+        searches);
+  }
+
+  private Route between(Stop start, Stop finish, Searches searches) {
     if (start.isDirected() || finish.isDirected()) {
       return standing(start, finish)
           .orFaster(new DirectedTrips(nodes).between(start, finish, searches));
     }
-    Route found = searches.apply(Times.NEVER).between(start.terminal, finish.terminal);
+    Route found = searches.below(Times.NEVER, true).between(start.terminal, finish.terminal);
     return direct(start, finish).orFaster(extended(start, found, finish));
   }
 

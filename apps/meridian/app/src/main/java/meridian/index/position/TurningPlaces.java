@@ -1,5 +1,6 @@
 package meridian.index.position;
 
+import meridian.graph.SplitMap;
 import java.util.OptionalInt;
 import meridian.graph.Street;
 import meridian.index.Nodes;
@@ -14,7 +15,7 @@ public final class TurningPlaces {
   private static final int WITH_ROOM_MILLIS = 20_000;
 
   /** It includes the wait for a gap. A car would rather drive round a small block. */
-  private static final int IN_JUNCTION_MILLIS = 60_000;
+  private static final int IN_TRAFFIC_MILLIS = 60_000;
 
   private final Moves moves;
   private final StreetView streets;
@@ -28,12 +29,14 @@ public final class TurningPlaces {
   public OptionalInt millis(long previous, long node) {
     long copy = moves.firstHead(previous, node);
     Junction junction = streets.junctionAt(copy);
-    if (junction.isTurningCircle() || !hasWayOn(junction, copy, previous, node)) {
+    if (junction.isTurningCircle()) {
       return OptionalInt.of(WITH_ROOM_MILLIS);
+    } else if (!hasWayOn(junction, copy, previous, node)) {
+      return OptionalInt.of(isQuiet(junction) ? WITH_ROOM_MILLIS : IN_TRAFFIC_MILLIS);
+    } else if (!junction.branches()) {
+      return OptionalInt.empty();
     }
-    return junction.branches() && isQuiet(junction)
-        ? OptionalInt.of(IN_JUNCTION_MILLIS)
-        : OptionalInt.empty();
+    return OptionalInt.of(isQuiet(junction) ? IN_TRAFFIC_MILLIS : SplitMap.GUARDED_TURN_MILLIS);
   }
 
   /** A closed road is no way on, and nor is a banned turn or the entrance of a zone. */

@@ -80,8 +80,10 @@ final class VicinitySearch {
         continue;
       }
       visits.add(visit);
-      if (!stopsAt(visit, visits.size() > MOST_VISITS)) {
-        goOn(visit);
+      boolean isFree = visit.endsSegment() && (!pose.keepsOn() || !isTwoWay(visit));
+      OptionalInt turn = isFree ? OptionalInt.empty() : turningMillis(visit);
+      if (!isFree && !stopsAt(visit, turn, visits.size() > MOST_VISITS)) {
+        goOn(visit, turn);
       } else if (gates.add(visit.vertex())) {
         gatesByCell.computeIfAbsent(cellOf(visit), _ -> new ArrayList<>()).add(visit);
       }
@@ -118,20 +120,16 @@ final class VicinitySearch {
     return nearer == null ? side.edges().cell() : Names.entry(nearer.vertex(), gate.vertex());
   }
 
-  /** Whether it is a gate. This also notes the lawful return that it offers. */
-  private boolean stopsAt(Visit visit, boolean isFarEnough) {
+  /** Whether a visit on a two-way road is a gate. This also notes the lawful return that it offers. */
+  private boolean stopsAt(Visit visit, OptionalInt turn, boolean isFarEnough) {
     if (!visit.endsSegment()) {
       return false;
-    }
-    if (!pose.keepsOn() || !isTwoWay(visit)) {
-      return true;
     }
     if (visit.neighbour() == (forward ? side.to() : side.from())
         && visit.node() == (forward ? side.from() : side.to())) {
       noteLawful(new Car(visit.vertex(), visit.cost()), 0);
     }
     boolean mayBeGate = streets.junctionAt(visit.vertex()).branches() && maySwing(visit);
-    OptionalInt turn = turns.millis(visit.neighbour(), visit.node());
     if (!mayBeGate && turn.isEmpty()) {
       return false;
     }
@@ -145,15 +143,25 @@ final class VicinitySearch {
             .allMatch(car -> lawfulReturns.getOrDefault(car.copy(), Times.NEVER) < car.cost());
   }
 
+  private OptionalInt turningMillis(Visit visit) {
+    return maySwing(visit) ? turns.millis(visit.neighbour(), visit.node()) : OptionalInt.empty();
+  }
+
   private boolean isTwoWay(Visit visit) {
-    return forward
-        ? moves.isOpen(visit.node(), visit.neighbour())
-        : moves.isOpen(visit.neighbour(), visit.node());
+    return maySwing(visit)
+        || (forward
+            ? moves.isOpen(visit.node(), visit.neighbour())
+            : moves.isOpen(visit.neighbour(), visit.node()));
   }
 
   /** Where a copy may not swing round, its returns say nothing of those from the next junction. */
   private boolean maySwing(Visit visit) {
-    return edges(visit.vertex()).stream().anyMatch(edge -> edge.node == visit.neighbour());
+    for (Edge edge : edges(visit.vertex())) {
+      if (edge.node == visit.neighbour()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void noteLawful(Car car, int turnMillis) {
@@ -183,20 +191,24 @@ final class VicinitySearch {
       if (edge.node == node) {
         step(moved, node, next, arrived);
       } else if (edge.node == next) {
-        arrived.removeIf(other -> other.copy() == moved.copy() && other.cost() > moved.cost());
-        if (arrived.stream().noneMatch(other -> other.copy() == moved.copy())) {
-          arrived.add(moved);
-        }
+        keepCheaper(arrived, moved);
       }
     }
   }
 
-  private void goOn(Visit visit) {
+  private static void keepCheaper(List<Car> cars, Car car) {
+    for (int i = 0; i < cars.size(); i++) {
+      if (cars.get(i).copy() == car.copy()) {
+        cars.set(i, car.cost() < cars.get(i).cost() ? car : cars.get(i));
+        return;
+      }
+    }
+    cars.add(car);
+  }
+
+  private void goOn(Visit visit, OptionalInt turningRound) {
     for (Edge edge : edges(visit.vertex())) {
-      OptionalInt turn =
-          edge.node == visit.neighbour()
-              ? turns.millis(visit.neighbour(), visit.node())
-              : OptionalInt.of(0);
+      OptionalInt turn = edge.node == visit.neighbour() ? turningRound : OptionalInt.of(0);
       if (turn.isPresent()) {
         double metres =
             homes.metres(visit.vertex(), homes.longitude(edge.vertex), homes.latitude(edge.vertex));
@@ -225,7 +237,9 @@ final class VicinitySearch {
           int weight =
               Moves.weightOfEdge(tables, forward ? vertex : other, forward ? other : vertex);
           if (weight >= 0 || weight == Weights.CROSSING) {
-            edges.add(new Edge(other, homes.id(other), weight < 0 ? Times.CROSSING : weight));
+            // This search charges for turning round by itself.
+            long time = homes.id(other) == homes.id(vertex) ? 0 : weight;
+            edges.add(new Edge(other, homes.id(other), weight < 0 ? Times.CROSSING : time));
           }
         });
     edgesByVertex.put(vertex, edges);
