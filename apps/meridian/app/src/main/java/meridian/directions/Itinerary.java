@@ -1,6 +1,5 @@
 package meridian.directions;
 
-import meridian.index.position.Trips;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import meridian.index.RoadIndex;
 import meridian.index.Route;
 import meridian.index.position.Pose;
 import meridian.index.position.Snap;
+import meridian.index.position.Trips;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -67,10 +67,7 @@ public record Piece(
     for (int turn = 0; left > 0 && turn < turns.length; turn++) {
       int at = turns[turn];
       OptionalInt usual = index.moves().turningPlaces().millis(ids[at - 1], ids[at]);
-      long millis =
-          turn == turns.length - 1
-              ? left
-              : Math.min(left, usual.orElse(0));
+      long millis = turn == turns.length - 1 ? left : Math.min(left, usual.orElse(0));
       int before = Math.max(0, at - 1 - skipped);
       pieces.set(before, pieces.get(before).plus(millis));
       left -= millis;

@@ -23,7 +23,9 @@ public record SplitMap(Graph graph, int[] firstVertex) {
   public static final int TURNAROUND = -1;
 
   /**
-   * What it takes to turn round in a junction of a main road, so that only a far longer detour is worse. It is the weight of the edge between two copies by which a car that has met a ban does so.
+   * What it takes to turn round in a junction of a main road, so that only a far longer detour is
+   * worse. It is the weight of the edge between two copies by which a car that has met a ban does
+   * so.
    */
   public static final int GUARDED_TURN_MILLIS = 600_000;
 

@@ -1,8 +1,8 @@
 package meridian.index;
 
-import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;

@@ -331,7 +331,8 @@ public final class RoadIndex {
   /** The route, with its path, of a car that may have come some way already. It needs streets. */
   public Route leg(Pose from, Pose to, Trips.KnownEnds known) {
     refuseIfDamaged();
-    return answer(from, new Trips(tables, nodes).between(from, to, searches(Detail.PATH), known), to);
+    return answer(
+        from, new Trips(tables, nodes).between(from, to, searches(Detail.PATH), known), to);
   }
 
   private Route best(Snap from, Snap to, Detail detail) {

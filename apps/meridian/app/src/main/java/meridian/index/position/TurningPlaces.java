@@ -1,7 +1,7 @@
 package meridian.index.position;
 
-import meridian.graph.SplitMap;
 import java.util.OptionalInt;
+import meridian.graph.SplitMap;
 import meridian.graph.Street;
 import meridian.index.Nodes;
 import meridian.index.street.Junction;

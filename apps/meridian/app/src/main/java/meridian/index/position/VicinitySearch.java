@@ -120,7 +120,9 @@ final class VicinitySearch {
     return nearer == null ? side.edges().cell() : Names.entry(nearer.vertex(), gate.vertex());
   }
 
-  /** Whether a visit on a two-way road is a gate. This also notes the lawful return that it offers. */
+  /**
+   * Whether a visit on a two-way road is a gate. This also notes the lawful return that it offers.
+   */
   private boolean stopsAt(Visit visit, OptionalInt turn, boolean isFarEnough) {
     if (!visit.endsSegment()) {
       return false;
