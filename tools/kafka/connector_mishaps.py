@@ -32,24 +32,6 @@ def deploy(rig: Rig) -> None:
     reader.stop(signal.SIGTERM)
 
 
-def finalize(shared: Rig) -> None:
-    """A record may skip an added field only at level 6, of which nobody tells a reader."""
-    rig, node = shared.with_own_node("unfinalized", 5)
-    orders = Orders(rig, "finalize")
-    orders.deploy(", long tip, long tax")
-    reader = orders.connector("in", "Offer")
-    orders.order(1)
-    orders.admin("watch-group", 1)
-    rig.blackboard("cluster", "finalize")
-    orders.produce({"key": it, "number": it, "tax": 1} for it in range(1, 11))
-    orders.admin("watch-group", 11)
-    require(
-        orders.count("Offer") == 11 and not reader.said("set aside"), "good records were rejected"
-    )
-    reader.stop(signal.SIGTERM)
-    node.stop()
-
-
 def older_record(rig: Rig) -> None:
     """Only a node can tell that such a record would lose a stored field."""
     orders = Orders(rig, "older")

@@ -48,7 +48,6 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.lost_progress,
     connector_mishaps.deleted_rejects,
     connector_mishaps.deploy,
-    connector_mishaps.finalize,
     connector_mishaps.older_record,
     connector_mishaps.restore,
     connector_mishaps.resumed_restore,

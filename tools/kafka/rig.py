@@ -213,14 +213,14 @@ class Rig:
         finally:
             rig.kill_processes()
 
-    def with_own_node(self, name: str, level: int) -> tuple["Rig", Process]:
+    def with_own_node(self, name: str) -> tuple["Rig", Process]:
         """The same broker, for a case that needs a cluster to itself."""
         rig = copy.copy(self)
         rig.folder = self.folder / name
         rig.folder.mkdir()
         (port,) = free_ports(1)
         rig.cluster = Path(f"127.0.0.1:{port}")
-        words = "--create", "--level", level, "--listen", rig.cluster, "--data", rig.folder / "node"
+        words = "--create", "--listen", rig.cluster, "--data", rig.folder / "node"
         node = rig.spawn("node", rig.home / "blackboard", "node", *words)
         until("the node listens", lambda: node.require_alive() or listens(port))
         return rig, node

@@ -29,6 +29,7 @@ class Relay(ThreadingHTTPServer):
         self.before_next: list[Callable[[], None]] = []
         self.seconds_per_byte = 0.0
         self.has_old_rules = False
+        self.hides_place = False
         self.posted: set[str] = set()
         self.last_target = ""
         self.after_next: list[Callable[[], None]] = []
@@ -49,6 +50,8 @@ class Forwarding(BaseHTTPRequestHandler):
         while body and self.server.before_next:
             self.server.before_next.pop()()
         self.server.last_target = self.path
+        if body and self.server.hides_place:
+            self.path = self.path.partition("&feed=")[0]
         self.forward(body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
         self.server.posted.add(self.path.partition("?")[0])
 

@@ -123,8 +123,8 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
 class OwnRoads(Traffic):
     """A map in a cluster of its own, whose topics' groups have their names."""
 
-    def __init__(self, shared: Rig, name: str, level: int = 7) -> None:
-        rig, self.node = shared.with_own_node(name, level)
+    def __init__(self, shared: Rig, name: str) -> None:
+        rig, self.node = shared.with_own_node(name)
         super().__init__(rig)
         self.relay = Relay(self.url)
         self.backup = rig.folder / "roads.backup"
@@ -222,29 +222,27 @@ def restored_mid_request(shared: Rig) -> None:
 
 def backup_mid_request(shared: Rig) -> None:
     """The backup has a request's row, and another feed's later one, but not the reader's place.
-    Only the rules of 0.6.0 can leave that, and the second restore is under today's."""
-    roads = OwnRoads(shared, "unplaced", 6)
+    Only the rules of 0.6.0 can leave that, so the relay and this case play their service."""
+    roads = OwnRoads(shared, "unplaced")
     rig, topic = roads.rig, "unplaced"
     rig.admin("create", topic, 1)
     rig.produce(topic, ["2\t2,3,6"])
     roads.read(topic, 1)
     rig.produce(topic, ["1\t1,2,6"])
+    roads.relay.hides_place = True
     roads.read(topic, 2)
-    # No signal can be timed to stop a service between its two writes, so the second is undone.
+    roads.relay.hides_place = False
     feed = bytes.fromhex(re.findall("feed=([0-9a-f]+)", roads.relay.last_target)[0].zfill(16))
-    place = {"feed": int.from_bytes(feed, "big", signed=True), "offset": 1}
-    rig.blackboard("write", "FeedEnd", json.dumps(place), "--space", "meridian")
+    offer = {"feed": ~int.from_bytes(feed, "big", signed=True), "offset": 2}
+    rig.blackboard("write", "FeedEnd", json.dumps(offer), "--space", "meridian")
     HTTP.open(roads.url + "/v1/traffic", b"1,2,7").close()
     roads.back_up()
     for end in 3, 4:
         roads.restore()
-        if end == 4:
-            until("the rules are upgraded", lambda: "FeedMark" in rig.blackboard("spaces"))
         rig.produce(topic, [f"3\t3,4,{end}"])
         roads.read(topic, end, "--restored")
         until("the new row shows", lambda: roads.weight(3) == end)
         require(roads.weight(1) == 7, "the request that was open at the backup applied again")
-        rig.blackboard("cluster", "finalize")
     roads.close()
 
 
