@@ -13,6 +13,7 @@
     <module>runtime/net</module>
     <module>runtime/web</module>
     <module>runtime/core</module>
+    <module>runtime/legacy</module>
     <module>runtime/client</module>
     <module>runtime/cli</module>
     <module>runtime/node</module>

@@ -145,11 +145,9 @@ launch() {
   [[ $(locale charmap 2>/dev/null) != ANSI_X3.4-1968 ]] || export LC_ALL=C.UTF-8
   read -ra options <<<"${BLACKBOARD_JAVA_OPTS:-}"
   # JvmFlags says why allocation merges are left alone.
-  # Meridian's rules of 0.4.0 run until an upgrade is finalized, and could not declare neverDiscard.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges \
     --sun-misc-unsafe-memory-access=allow -Xlog:disable -Xlog:all=warning:stderr \
-    -Dblackboard.neverDiscard=meridian.rules.Change \
     -Dblackboard.home="$home" ${jvm_options[@]+"${jvm_options[@]}"} ${options[@]+"${options[@]}"} \
     -cp "${jars#:}" "$main" "$@"
 }

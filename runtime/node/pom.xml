@@ -5,7 +5,7 @@
   <artifactId>blackboard-node</artifactId>
 
   <dependencies>
-    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-core</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-legacy</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-web</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-cli</artifactId><version>${project.version}</version></dependency>

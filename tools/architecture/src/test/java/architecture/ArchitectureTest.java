@@ -37,11 +37,12 @@ class ArchitectureTest {
     "cli, net client",
     "topics, cli",
     "core, api wire program",
-    "check, api wire program client",
-    "node, api wire program net web client cli core",
+    "legacy, wire program core",
+"check, api wire program client",
+    "node, api wire program net web client cli core legacy",
     "kafka, wire program net client node topics",
     "tools, api wire program net web client cli core node check kafka",
-    "sim, api wire program client core check"
+    "sim, api wire program client core legacy check"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     mayUse("blackboard." + module + "..", module + " " + below);

@@ -1,15 +1,21 @@
 package blackboard.program;
+import java.util.ServiceLoader;
+import java.util.List;
 
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 
 /** Says whose parked tasks a revision of a program lets go. */
 public final class Discards {
-  /**
-   * This system property names the class of a bag that counts as {@code neverDiscard}, for a
-   * program that 0.4.0 deployed and that so could not declare it.
-   */
-  public static final String NEVER_DISCARD = "blackboard.neverDiscard";
+  /** A service that names bags which count as {@code neverDiscard} without having declared it. */
+  public interface Undeclared {
+    boolean protects(String recordClass);
+  }
+
+  private static final List<Undeclared> UNDECLARED =
+      ServiceLoader.load(Undeclared.class, Discards.class.getClassLoader()).stream()
+          .map(ServiceLoader.Provider::get)
+          .toList();
 
   private Discards() {}
 
@@ -20,7 +26,7 @@ public final class Discards {
         ? Optional.of(
             "the program has left %s out, and only one that has it can tell if its tasks may be discarded; deploy that first"
                 .formatted(schema.layout().types().get(typeId).name()))
-        : type.whyNoDiscard().or(() -> launchersObjection(type));
+        : type.whyNoDiscard().or(() -> undeclaredObjection(type));
   }
 
   /** The same for a revision in a space's history, which may be that of a backup. */
@@ -35,8 +41,8 @@ public final class Discards {
     return schema.type(type) != null || objection(spec, schema, type).isEmpty();
   }
 
-  private static Optional<String> launchersObjection(TupleType type) {
-    return type.recordClass().getName().equals(System.getProperty(NEVER_DISCARD))
+  private static Optional<String> undeclaredObjection(TupleType type) {
+    return UNDECLARED.stream().anyMatch(it -> it.protects(type.recordClass().getName()))
         ? Optional.of(
             "a failed %s cannot be discarded, since the program's answers would be wrong without it. Retry it, or load the program's data again"
                 .formatted(type.name()))

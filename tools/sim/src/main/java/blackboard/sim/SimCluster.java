@@ -1,4 +1,6 @@
 package blackboard.sim;
+import blackboard.program.Programs;
+import java.nio.ByteBuffer;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -38,7 +40,8 @@ final class SimCluster {
   private final List<SimNode> nodes = new ArrayList<>();
   private final List<Program> programs = new ArrayList<>();
   private final Map<Loading, Schema> schemas = new HashMap<>();
-  private final Set<Integer> drained = new TreeSet<>();
+  private final Map<ByteBuffer, Schema> realPrograms = new HashMap<>();
+private final Set<Integer> drained = new TreeSet<>();
   private Optional<ClusterMap> newestMap = Optional.empty();
   private final Map<Integer, SimNode> byId = new HashMap<>();
   private boolean mayPickIds;
@@ -140,6 +143,10 @@ final class SimCluster {
   }
 
   Schema load(byte[] jar, Layout layout) {
+    if (!Character.isDigit(jar[0])) {
+      // A data folder that a real node wrote has real jars.
+      return realPrograms.computeIfAbsent(ByteBuffer.wrap(jar), _ -> Programs.load(jar, layout));
+    }
     int number = Integer.parseInt(new String(jar, UTF_8));
     return schemas.computeIfAbsent(
         new Loading(number, layout), _ -> Schema.of(programs.get(number), layout));

@@ -1,4 +1,5 @@
 package blackboard.sim;
+import blackboard.legacy.OldFolder;
 
 import blackboard.api.Program;
 import blackboard.core.Node;
@@ -248,7 +249,8 @@ final class SimNode {
     Dice dice = world.dice().fork();
     Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
     var found = new Recovery(disk.mount(() -> step(self), this::requireOffLoop));
-    startedWithMap = found.readBlob("map").isPresent();
+    OldFolder.judge(found, _ -> true);
+startedWithMap = found.readBlob("map").isPresent();
     if (acceptsLoss) {
       var _ = SavedMap.noteFinalLoss(found, false);
     }

@@ -1,4 +1,5 @@
 package blackboard.client.transport;
+import blackboard.wire.Speaks;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -166,7 +167,13 @@ public final class MapCache {
       return Optional.of("this client cannot read its map, so their releases may differ");
     }
     if (reply instanceof NodeReply.Refused(String message, var _)) return Optional.of(message);
-    reply.advance(map).ifPresent(this::learn);
+    Optional<ClusterMap> next = reply.advance(map);
+    if (map.isEmpty() && next.filter(ClusterMap::isBelowFloor).isPresent()) {
+      return Optional.of(
+          "its cluster is still at format %s; %s"
+              .formatted(next.orElseThrow().storedLevel(), Speaks.WAYS_TO_THE_FLOOR));
+    }
+    next.ifPresent(this::learn);
     return Optional.empty();
   }
 

@@ -68,7 +68,9 @@ public final class Recovery {
   /** What an earlier folder in this one's place has left. */
   private final Optional<Witness> replaced;
 
-  private final boolean isOldCopy;
+  private boolean reachesReplaced;
+  private boolean isOldCopy;
+  private boolean mayHideDamage;
   private OptionalLong owedMark = OptionalLong.empty();
 
   /** Why the log last had a gap between two segments, as the end of a sentence. */
@@ -79,6 +81,7 @@ public final class Recovery {
     this.disk = disk;
     this.names = disk.list();
     this.witness = Witness.decode(disk.readWitness());
+this.replaced = Witness.decode(disk.readReplacedWitness());
     for (String name : names) {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
@@ -92,14 +95,36 @@ public final class Recovery {
           .ifPresent(list -> list.replicas().forEach(this::salvage));
     }
     groups.values().forEach(this::checkWhole);
-    replaced = Witness.decode(disk.readReplacedWitness());
-    isOldCopy =
-        standIn().isEmpty() && replaced.filter(it -> it.own().outdates(reach())).isPresent();
-    if (isOldCopy) {
+    if (standIn().isEmpty() && replaced.filter(it -> it.own().outdates(reach())).isPresent()) {
+      takeForOldCopy();
+    }
+  }
+
+  /**
+   * Whether the folder that was last in this one's place acknowledged something that this one
+   * lacks, although their boot ids do not show that they are copies.
+   */
+  public boolean fallsShortOfUnrelatedWitness() {
+    return !reachesReplaced
+        && standIn().isEmpty()
+        && replaced.filter(it -> !BootIds.areRelated(it.own().bootId(), bootId)).isPresent();
+  }
+
+  /** Concludes that the folder whose place this one has taken is a later copy of it. */
+  public void takeForOldCopy() {
+    isOldCopy = true;
       loseEnd("it is a copy that lacks what this node has written since, to another copy");
       // It goes on beyond the other, so that the folder which ran last is always the further.
       lastNumber = Math.max(lastNumber, Segment.numberAt(replaced.orElseThrow().own().position()));
-    }
+  }
+
+  /** Has the whole log written again, and lets no operator's word vouch for it. */
+  public void suspectHiddenDamage() {
+    mayHideDamage = true;
+  }
+
+  boolean mayHideDamage() {
+    return mayHideDamage;
   }
 
   /** Whether these files have gone on elsewhere, so far that the witness's segment is recycled. */
@@ -276,13 +301,12 @@ public final class Recovery {
 
   /**
    * Only the newest segment can hold what a failed sync has left. Each other one was synced before
-   * the next began, and each checkpoint before the log named it. But releases before 0.5.0 built on
-   * such bytes, which last until the machine restarts, as their witness does.
+   * the next began, and each checkpoint before the log named it. 
    */
   private void saveLog(Rewriter rewriter) {
-    boolean doubtsAll = witness.filter(Witness::isFromEarlierRelease).isPresent();
+    
     segments.forEach((segment, length) -> {
-      if (doubtsAll || (segment.position(length) == endPosition && endPosition > syncedPosition)) {
+      if (mayHideDamage || (segment.position(length) == endPosition && endPosition > syncedPosition)) {
         rewriter.rewrite(segment.name(), segment.salt(), length);
       } else {
         rewriter.sync(segment.name(), segment.salt(), length);
@@ -373,6 +397,7 @@ public final class Recovery {
       end = new Mark(segment.salt(), offset);
       endPosition = segment.position(offset);
       witnessed |= witness.filter(it -> it.isReachedBy(end)).isPresent();
+reachesReplaced |= replaced.filter(it -> it.isReachedBy(end)).isPresent();
     }
   }
 

@@ -62,7 +62,8 @@ public final class Storage implements AutoCloseable {
   private final DiskRoom room;
   private final SharedLog log;
   private final Optional<String> doubt;
-  private final long bootId;
+  private final boolean mayHideDamage;
+private final long bootId;
   private final Optional<Long> standIn;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
@@ -93,6 +94,7 @@ public final class Storage implements AutoCloseable {
     this.shelf = new Shelf(disk);
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
+this.mayHideDamage = recovered.mayHideDamage();
     this.bootId =
         doubt.isEmpty()
             ? recovered.bootId()
@@ -150,6 +152,11 @@ public final class Storage implements AutoCloseable {
   /** Why the folder was not trusted. If so, every group is unsure and has a new boot id. */
   public Optional<String> doubt() {
     return doubt;
+  }
+
+  /** Whether the log may have lost its last writes without showing it. */
+  public boolean mayHideDamage() {
+    return mayHideDamage;
   }
 
   /** Random, and the same across restarts for as long as the folder is trusted. */

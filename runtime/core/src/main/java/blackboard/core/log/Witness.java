@@ -56,7 +56,4 @@ record Witness(Mark end, Reach own, Reach original) {
     return end.salt() == segmentEnd.salt() && end.offset() <= segmentEnd.offset();
   }
 
-  boolean isFromEarlierRelease() {
-    return own.bootId() == 0;
-  }
 }

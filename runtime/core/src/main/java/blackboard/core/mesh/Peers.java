@@ -20,6 +20,11 @@ public interface Peers {
     return FormatLevel.NEWEST;
   }
 
+  /** Whether it has yet to hear that the cluster has reached the floor. */
+  default boolean isBelowFloor() {
+    return false;
+  }
+
   /** Which incarnation of a node is the member; see {@link Incarnation#since}. */
   default long since(int node) {
     return UNKNOWN;

@@ -105,8 +105,9 @@ class FailedSyncTest {
     Rig rig = new Rig(1);
     work(rig);
     Arrays.fill(rig.disk.files.get("log-00000001").synced, 3000, 4000, (byte) 0);
-    int markBytes = 20;
-    rig.disk.witness = Arrays.copyOf(rig.disk.witness, markBytes);
+    var found = new Recovery(rig.disk);
+found.suspectHiddenDamage();
+rig.restart(found, _ -> {});
     checkThatTheNextStartLasts(rig, "a hole in a segment that is not the newest");
   }
 

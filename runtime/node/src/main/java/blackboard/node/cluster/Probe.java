@@ -148,7 +148,7 @@ final class Probe implements AutoCloseable {
 
   /** What each of these nodes reads and writes, if it answers, by id. */
   Map<Integer, NodeReply.Levels> levels(List<Member> members, long millis) {
-    return askEach(members, new NodeRequest.GetLevels(), millis, Probe::levelsIn);
+    return askEach(members, new NodeRequest.GetLevels(), millis, NodeReply.Levels::in);
   }
 
   /** What is amiss with the certificates of the nodes that have answered. */
@@ -196,9 +196,6 @@ final class Probe implements AutoCloseable {
     return answers;
   }
 
-  private static NodeReply.Levels levelsIn(NodeReply reply) {
-    return reply instanceof NodeReply.Levels told ? told : NodeReply.Levels.UNNAMED;
-  }
 
   /** The statuses of the nodes that answer, by address. */
   Map<String, NodeStatus> statuses(Collection<String> addresses) {

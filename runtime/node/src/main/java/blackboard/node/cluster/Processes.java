@@ -154,8 +154,6 @@ final class Processes {
             .splitAsStream(usersOptions)
             .filter(option -> !option.isEmpty())
             .toList());
-    Optional.ofNullable(System.getProperty(Discards.NEVER_DISCARD))
-        .ifPresent(bag -> command.add("-D" + Discards.NEVER_DISCARD + "=" + bag));
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));
     command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
     command.addAll(List.of("--listen", settings.address(node)));

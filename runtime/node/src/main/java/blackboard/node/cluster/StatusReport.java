@@ -172,7 +172,7 @@ record StatusReport(
         waits.anyStalled(),
         found.nodes().values().stream().anyMatch(StatusReport::isFull),
         moves,
-        found.map().level().number(),
+        found.map().storedLevel().number(),
         upgrade.orElse(null),
         nodes,
         found.badLinks().all(),

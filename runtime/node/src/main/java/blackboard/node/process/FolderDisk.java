@@ -101,6 +101,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     witness.ifPresent(file -> file.claim(identity));
   }
 
+  /** Whether a node is the last that has served on any folder in this one's place. */
+  boolean wasClaimedBy(Identity identity) {
+    return witness.filter(file -> file.isClaimedBy(identity)).isPresent();
+  }
+
   /** Makes sure that no other folder of a node on this machine is trusted again. */
   public void voidOthers(Identity identity) {
     WitnessFile.voidOthers(witness, identity);

@@ -1,4 +1,9 @@
 package blackboard.node.process;
+import blackboard.wire.control.NodeReply.Levels;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
@@ -21,7 +26,7 @@ import java.util.stream.Stream;
 /** Asks about a cluster for a node that does not listen yet, and so is counted nowhere. */
 final class OtherNodes {
   private static final long CALL_MILLIS = 3000;
-  private static final int MOST_ASKED_FOR_MAP = 16;
+  private static final int MOST_SEEDS_ASKED = 16;
 
   private final NioNetwork network;
   private final long cluster;
@@ -38,8 +43,39 @@ final class OtherNodes {
     }
   }
 
+  /** The levels of the nodes that answer, by address. It ends at the first that decides. */
+  static Map<String, Levels> levels(
+      long cluster, List<String> seeds, Optional<Credentials> credentials, Predicate<Levels> decides) {
+    try (NioNetwork network = NioNetwork.start("inquiry", credentials, _ -> {})) {
+      return new OtherNodes(network, cluster).levels(seeds, decides);
+    }
+  }
+
+  private Map<String, Levels> levels(List<String> seeds, Predicate<Levels> decides) {
+    Map<String, Levels> answers = new ConcurrentHashMap<>();
+    var decided = new CompletableFuture<Boolean>();
+    BiConsumer<String, byte[]> heard =
+        (address, body) -> {
+          Levels told = Levels.in(Codec.of(NodeReply.class).decode(body));
+          answers.put(address, told);
+          if (decides.test(told)) decided.complete(true);
+        };
+    Envelope.ToNode question = envelope(new NodeRequest.GetLevels());
+    CompletableFuture<?>[] calls =
+        seeds.stream()
+            .limit(MOST_SEEDS_ASKED)
+            .map(seed -> call(seed, question).thenAccept(it -> it.ifPresent(body -> heard.accept(seed, body))))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(decided, CompletableFuture.allOf(calls)).join();
+    return Map.copyOf(answers);
+  }
+
+  private Envelope.ToNode envelope(NodeRequest request) {
+    return new Envelope.ToNode(1, cluster, Codec.of(NodeRequest.class).encode(request));
+  }
+
   private Optional<Health> health(List<String> seeds) {
-    return ask(seeds.stream().limit(MOST_ASKED_FOR_MAP), new NodeRequest.GetMap(0))
+    return ask(seeds.stream().limit(MOST_SEEDS_ASKED), new NodeRequest.GetMap(0))
         .flatMap(reply -> reply.advance(Optional.empty()).stream())
         .max(Comparator.comparingLong(ClusterMap::version))
         .map(map -> Health.of(map, statuses(map)));
@@ -55,7 +91,7 @@ final class OtherNodes {
   }
 
   private Stream<NodeReply> ask(Stream<String> addresses, NodeRequest request) {
-    var envelope = new Envelope.ToNode(1, cluster, Codec.of(NodeRequest.class).encode(request));
+    Envelope.ToNode envelope = envelope(request);
     List<CompletableFuture<Optional<byte[]>>> calls =
         addresses.map(address -> call(address, envelope)).toList();
     return calls.stream()

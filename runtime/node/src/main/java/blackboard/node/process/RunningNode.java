@@ -1,4 +1,8 @@
 package blackboard.node.process;
+import blackboard.wire.Envelope;
+import blackboard.core.log.Identity;
+import blackboard.legacy.OldFolder;
+import blackboard.legacy.EarlyStart;
 
 import blackboard.core.Node;
 import blackboard.core.agent.Lineage;
@@ -318,6 +322,8 @@ public final class RunningNode implements AutoCloseable {
     Address own = settings.advertise().orElse(settings.listen());
     Recovery found =
         UnreadableFiles.recover(disk, own.toString(), this::askOthers, REREAD_PAUSE, log);
+    requireNoEarlierRelease(found, own);
+    OldFolder.judge(found, disk::wasClaimedBy);
     boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
     Optional<String> loss = SavedMap.noteFinalLoss(found, hasSeeds);
     if (loss.isPresent() && !settings.acceptLoss()) {
@@ -333,6 +339,23 @@ public final class RunningNode implements AutoCloseable {
       found.identity().ifPresent(disk::voidOthers);
     }
     return found;
+  }
+
+  private void requireNoEarlierRelease(Recovery folder, Address own) {
+    List<String> seeds = settings.join().stream().map(Address::toString).toList();
+    List<String> peers =
+        EarlyStart.whomToAsk(folder, seeds).stream().filter(it -> !it.equals(own.toString())).toList();
+    if (peers.isEmpty()) {
+      return;
+    }
+    long cluster = folder.identity().map(Identity::cluster).orElse(Envelope.ANY_CLUSTER);
+    Optional<String> objection =
+        EarlyStart.objection(
+            OtherNodes.levels(cluster, peers, settings.credentials(), EarlyStart::clears));
+    if (objection.isPresent()) {
+      throw new StoppedException(
+          objection.get() + ". Nothing was changed, so this node can start on its old release");
+    }
   }
 
   private Optional<Health> askOthers(long cluster, List<String> known) {

@@ -144,6 +144,20 @@ final class WitnessFile implements AutoCloseable {
     }
   }
 
+  /** Whether a node is the last that has served at this path. */
+  boolean isClaimedBy(Identity identity) {
+    try {
+      return isOwnedBy(channel, ownerOf(identity));
+    } catch (IOException e) {
+      throw new UncheckedIOException(new IOException("cannot read the witness: " + e, e));
+    }
+  }
+
+  private static boolean isOwnedBy(FileChannel file, long owner) throws IOException {
+    ByteBuffer found = ByteBuffer.allocate(Long.BYTES);
+    return file.read(found, BYTES) == Long.BYTES && found.getLong(0) == owner;
+  }
+
   /**
    * Voids the witness of any other folder that has been a node's on this machine, even if this one
    * has none. From now on such a folder lacks what the node acknowledges.
@@ -177,8 +191,7 @@ final class WitnessFile implements AutoCloseable {
 
   private static void voidIfOwnedBy(Path witness, long owner) throws IOException {
     try (FileChannel file = FileChannel.open(witness, READ, WRITE)) {
-      ByteBuffer found = ByteBuffer.allocate(Long.BYTES);
-      if (file.read(found, BYTES) == Long.BYTES && found.getLong(0) == owner) {
+      if (isOwnedBy(file, owner)) {
         file.write(ByteBuffer.allocate(BYTES), 0);
       }
     } catch (NoSuchFileException _) {

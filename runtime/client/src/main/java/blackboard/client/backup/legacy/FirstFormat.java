@@ -1,4 +1,5 @@
-package blackboard.client.backup;
+package blackboard.client.backup.legacy;
+import blackboard.client.backup.BackupFile;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -11,13 +12,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Reads the parts of either format of backup. Format 1 has no places, so they are computed. */
-public final class BackupParts {
-  private BackupParts() {}
+/** Reads the contents of a backup of format 1. It has no places, so they are computed. */
+public final class FirstFormat {
+  private FirstFormat() {}
 
   public static List<Content> contentsOf(BackupFile.Part part, Schema schema) {
     return switch (part) {
-      case BackupFile.Contents(List<Content> contents) -> contents;
+      
       case BackupFile.Tuples(int type, List<byte[]> tuples) ->
           tuples.stream()
               .<Content>map(bytes ->
@@ -38,7 +39,7 @@ public final class BackupParts {
               .toList();
       case BackupFile.WaitingRemoval(int type, Position position) ->
           List.of(new Content.WaitingRemoval(type, position));
-      case BackupFile.Head _, BackupFile.Replicas _, BackupFile.Memos _, BackupFile.End _ ->
+      case BackupFile.Head _, BackupFile.Contents _, BackupFile.Replicas _, BackupFile.Memos _, BackupFile.End _ ->
           List.of();
     };
   }
