@@ -258,6 +258,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 ## The source tree
 
+- [One floor, and a legacy module below it](one-floor.md)
 - [A tree that shows the system](a-tree-that-shows-the-system.md)
 - [Splitting the flat packages](splitting-the-packages.md)
 - [Keeping the tools out of the product](tools-apart.md)

@@ -113,6 +113,7 @@ def passes(name: str, first: Release, check: Callable[[Cluster], None]) -> bool:
         print(f"BROKEN: {name}: {broken}\nThe logs are kept in {work}")
         return False
     finally:
+        first.attempt("blackboard", "cluster", "down")
         NEW.attempt("blackboard", "cluster", "down")
     shutil.rmtree(work)
     print(f"{name} has passed", flush=True)

@@ -146,14 +146,21 @@ class OldFoldersTest {
     assertThat(script.readAll(Note.class)).hasSize(2);
   }
 
-  @Test
-  void aLoneNodesFolderLeadsNothingOnceItHasMovedAndGrownElsewhere() {
-    Script script = new Script(1, 2, new TreeSum(false));
-    SimNode node = script.cluster.node(1);
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aLoneNodesFolderLeadsNothingOnceItHasMovedAndGrownElsewhere(boolean hadShrunk) {
+Script script = new Script(hadShrunk ? 2 : 1, 2, new TreeSum(false));
+SimNode node = script.cluster.node(1);
+if (hadShrunk) {
+script.operator.drain(script.cluster.node(2));
+script.rest();
+script.runFor(5 * SECONDS);
+node.notInJoin = List.of(script.cluster.node(2));
+}
     node.kill();
     SimDisk.Folder left = node.disk.exchange(new SimDisk.Folder(node.disk.copy(), new byte[0]));
     node.start();
-    growTo(script, 3);
+    growTo(script, hadShrunk ? 4 : 3);
     script.await(script.space.write(script.onePerPartition()));
 
     script.cluster.nodes().forEach(SimNode::kill);
@@ -162,7 +169,7 @@ class OldFoldersTest {
     script.runFor(20 * SECONDS);
     assertThat(replicas(node)).hasSize(3).noneMatch(it -> it.leader() == 1);
 
-    script.cluster.nodes().subList(1, 3).forEach(SimNode::start);
+    script.cluster.nodes().forEach(SimNode::start);
     script.rest();
     assertThat(script.readAll(Note.class)).hasSize(2);
   }

@@ -273,12 +273,16 @@ public record Health(
   }
 
   List<Group> lostWithout(Collection<Integer> gone) {
-    List<Integer> all = Stream.concat(gone.stream(), shutOut(map).stream()).toList();
+    List<Integer> all = withShutOut(gone);
     return groups.stream()
         .filter(group -> group.isLostWithout(all))
         .map(GroupHealth::group)
         .filter(group -> !group.equals(Group.CONTROL))
         .toList();
+  }
+
+  List<Integer> withShutOut(Collection<Integer> gone) {
+    return Stream.concat(gone.stream(), shutOut(map).stream()).toList();
   }
 
   /** The members that were removed with whatever they had saved. */
@@ -445,7 +449,7 @@ public record Health(
       if (heir.isEmpty() && isLost(best == null, placement, voters, answering, shutOut(map))) {
         problem =
             group.equals(Group.CONTROL)
-                ? "lost with every replica; restore backups into a new cluster"
+                ? "lost with every replica; start its nodes on their own data folders, or run 'cluster accept-data-loss' to go on from the nodes' maps"
                 : "lost with every replica; drop the space and restore it from a backup";
       } else if (awaited.isEmpty()
           && (heir.isPresent()

@@ -1,4 +1,5 @@
 package blackboard.core.health;
+import java.util.Optional;
 
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
@@ -11,6 +12,15 @@ public final class LossAcceptance {
 
   /** A removal of no nodes. Whoever carries it out plans again until no group is left waiting. */
   public static Removal plan(Health health) {
+    Optional<ControlFounding> founding = ControlFounding.plan(health, List.of());
+    if (founding.isPresent() && founding.get().word().isPresent()) {
+      // The next plan has the partitions.
+      return new Removal(
+          founding.get().word().stream().toList(),
+          founding.get().founder().stream().toList(),
+          List.of(Group.CONTROL),
+          List.of());
+    }
     List<GroupHealth> waiting =
         health.groups().stream().filter(GroupHealth::needsLossAccepted).toList();
     return new Removal(

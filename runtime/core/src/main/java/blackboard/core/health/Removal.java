@@ -1,4 +1,5 @@
 package blackboard.core.health;
+import java.util.Optional;
 
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
@@ -38,11 +39,18 @@ public record Removal(
     TreeSet<Integer> survivors = new TreeSet<>();
     List<Group> risky = new ArrayList<>();
     List<String> obstacles = new ArrayList<>();
+    Optional<ControlFounding> founding = ControlFounding.plan(health, gone);
+    founding.ifPresent(it -> {
+      risky.add(Group.CONTROL);
+      it.word().ifPresent(waiting::add);
+      it.founder().ifPresent(survivors::add);
+      if (!it.awaited().isEmpty()) obstacles.add(alsoWaits(health, Group.CONTROL, it.awaited()));
+    });
     for (GroupHealth group : health.groups()) {
-      if (!group.mayWaitFor(gone)) {
+      if (!group.mayWaitFor(gone) || (founding.isPresent() && group.group().equals(Group.CONTROL))) {
         continue;
       }
-      String name = health.map().describe(group.group());
+      
       List<Integer> rest = group.voters().stream().filter(node -> !gone.contains(node)).toList();
       // If those are no majority, the gone may have taken in a newcomer or put them out, unseen.
       boolean outnumbered = 2 * rest.size() <= group.voters().size();
@@ -55,15 +63,9 @@ public record Removal(
       // One that is no member can be neither started nor named.
       silent.removeIf(node -> health.map().member(node).isEmpty());
       if (!silent.isEmpty() && (group.isBeyondItsLogs() || !group.hasSureMajorityWithout(gone))) {
-        obstacles.add(
-            "%s also waits for %s. Start what can be started, and name the rest in one command"
-                .formatted(name, Health.name(silent)));
+        obstacles.add(alsoWaits(health, group.group(), silent));
       } else if (group.isLostWithout(gone)) {
-        if (group.group().equals(Group.CONTROL)) {
-          obstacles.add(
-              "%s has no other replica. Start one of %s, or restore backups into a new cluster"
-                  .formatted(name, Health.name(group.voters())));
-        }
+        continue;
       } else if (group.bestLog().heir().isPresent()) {
         if (isHeirCertain(group, gone)) {
           waiting.add(group.bestLog());
@@ -84,6 +86,11 @@ public record Removal(
       }
     }
     return new Removal(waiting, List.copyOf(survivors), risky, obstacles);
+  }
+
+  private static String alsoWaits(Health health, Group group, Collection<Integer> nodes) {
+    return "%s also waits for %s. Start what can be started, and name the rest in one command"
+        .formatted(health.map().describe(group), Health.name(nodes));
   }
 
   /** A holder that has yet to open its replica may have a better log. The next plan will show. */

@@ -131,6 +131,13 @@ public final class Losses {
     }
   }
 
+  /** Makes the era that an heir begins a later one than this term's, unless its log has grown. */
+  public void learnOfTerm(long term, long lastIndex) {
+    if (!raft.isFollowing() && log.lastIndex() == lastIndex && raft.term() < term) {
+      raft.observe(term);
+    }
+  }
+
   /**
    * The same on an operator's word that a log which has missed a move is the best that is left. A
    * log that has changed since the operator saw it shows that the group is alive.

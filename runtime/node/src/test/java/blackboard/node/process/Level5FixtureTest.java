@@ -1,4 +1,5 @@
 package blackboard.node.process;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,18 @@ class Level5FixtureTest {
   }
 
   @TempDir Path folder;
+
+  @ParameterizedTest
+  @FieldSource("FIXTURES")
+  void aRestoreSaysIfItsBackupHoldsNoIdempotencyKeys(String fixture) throws IOException {
+    Fixtures.unpack(fixture, folder);
+    List<String> caveats = new ArrayList<>();
+    var wishes = new Restore.Wishes(Optional.empty(), OptionalInt.empty(), OptionalInt.empty(), Optional.empty(), caveats::add);
+    try (Embedded embedded = Embedded.start()) {
+      Restore.from(folder.resolve("backup"), embedded.client(), wishes);
+    }
+    assertThat(caveats).filteredOn(it -> it.contains("no idempotency keys")).hasSize(fixture.equals(FIXTURES.getFirst()) ? 1 : 0);
+  }
 
   @ParameterizedTest
   @FieldSource("FIXTURES")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# A lone node moves to another machine, and grows there. Its old folder is then started on the first
-# machine, with no `--join`, while the members are out of reach. A machine is here a folder of
-# witnesses. CONTROL=1 starts it with `--join`.
+# A cluster shrinks to one node, which moves to another machine and grows there. Its old folder is
+# then started on the first machine with `--join`, while the members are out of reach, and serves
+# nothing. A machine is here a folder of witnesses. CONTROL=1 leaves `--join` out.
 
 import os
 import shutil
@@ -14,6 +14,9 @@ def main() -> bool:
     require_isolation()
     first = Node("first", 0, "--create")
     need(healthy(0, 1), "not healthy")
+    Node("passing", 4, "--join", nodes.address(0))
+    need(healthy(0, 2), "the second node has not joined")
+    need(nodes.command("cluster", "drain", "--cluster", nodes.address(0), 2)[0] == 0, "the drain")
     deploy(0, options=("--partitions", 2))
     need(write(0, range(100)), "first write")
     first.stop()
@@ -30,7 +33,7 @@ def main() -> bool:
     os.rename(witnesses + ".first", witnesses)
     for member in members:
         member.pause()
-    first = Node("first", 0, *(nodes.join(4) if CONTROL else ()), wait=False)
+    first = Node("first", 0, *(() if CONTROL else nodes.join(4)), wait=False)
     found = until(lambda: not first.alive() or rows(0), 30)
     say(first.tail(2))
     if not first.alive():

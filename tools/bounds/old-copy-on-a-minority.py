@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-# Old copies of two of three folders are put back. CONTROL=1 leaves the trigger out.
+# An old copy of one of three folders is put back, and no confirmed row is lost. CONTROL=1 puts old
+# copies back on two, which passes for a reboot.
 
 import os
 import shutil
@@ -40,7 +41,7 @@ def main():
     for i in (1, 2):
         n[i].kill()
         forget_witness(n[i].folder)
-        if i == 1 or not CONTROL:
+        if i == 1 or CONTROL:
             shutil.rmtree(n[i].folder)
             os.rename(n[i].folder + ".copy", n[i].folder)
     for i in n:
@@ -50,7 +51,7 @@ def main():
     found = until(lambda: rows(2), 30)
     say(report(0, 1, 2))
     if found is None:
-        need(not CONTROL and all(each.alive() for each in n.values()), "no read")
+        need(CONTROL and all(each.alive() for each in n.values()), "no read")
         say("the partitions wait")
         return True
     say("%d of 200 acknowledged rows" % len(found))
