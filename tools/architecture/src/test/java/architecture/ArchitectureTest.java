@@ -38,7 +38,7 @@ class ArchitectureTest {
     "topics, cli",
     "core, api wire program",
     "legacy, wire program core",
-"check, api wire program client",
+    "check, api wire program client",
     "node, api wire program net web client cli core legacy",
     "kafka, wire program net client node topics",
     "tools, api wire program net web client cli core node check kafka",

@@ -14,25 +14,17 @@ class LevelGatesTest {
   /** These start a cluster at a level, or store, report or raise it. They gate no feature. */
   private static final Set<String> UPGRADE_MACHINERY =
       Set.of(
-          "Agent",
           "BackupFile",
-          "ClientContext",
           "Clients",
-          "ClusterCommand",
           "Context",
-"ControlLeader",
           "Embedded",
-          "Enrolment",
           "EntryHeader",
           "Finalizer",
-"Links",
           "NodeCommand",
           "OperatorChanges",
-          "Peers",
           "Restore",
           "RollCommand",
           "StatusReport",
-          "Surroundings",
           "Survey");
 
   @Test
@@ -60,7 +52,7 @@ class LevelGatesTest {
 
   private static boolean isComparison(JavaAccess<?> use) {
     return use.getTargetOwner().isEquivalentTo(FormatLevel.class)
-        ? !Set.of("has", "toString").contains(use.getName())
+        ? Set.of("isAtLeast", "equals", "number").contains(use.getName())
         : use.getName().equals("level");
   }
 

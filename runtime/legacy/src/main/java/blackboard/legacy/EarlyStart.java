@@ -27,7 +27,8 @@ public final class EarlyStart {
     } else if (!map.isBelowFloor()) {
       return List.of();
     }
-    Stream<Member> control = map.control().holders().stream().flatMap(it -> map.member(it).stream());
+    Stream<Member> control =
+        map.control().holders().stream().flatMap(it -> map.member(it).stream());
     return Stream.of(
             control.map(Member::address),
             seeds.stream(),

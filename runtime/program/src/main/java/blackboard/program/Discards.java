@@ -1,9 +1,9 @@
 package blackboard.program;
-import java.util.ServiceLoader;
-import java.util.List;
 
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Optional;
+import java.util.ServiceLoader;
 
 /** Says whose parked tasks a revision of a program lets go. */
 public final class Discards {

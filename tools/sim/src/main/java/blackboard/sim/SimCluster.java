@@ -1,6 +1,4 @@
 package blackboard.sim;
-import blackboard.program.Programs;
-import java.nio.ByteBuffer;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,12 +7,14 @@ import blackboard.api.Program;
 import blackboard.core.health.Health;
 import blackboard.core.machine.Machine;
 import blackboard.program.Layout;
+import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ final class SimCluster {
   private final List<Program> programs = new ArrayList<>();
   private final Map<Loading, Schema> schemas = new HashMap<>();
   private final Map<ByteBuffer, Schema> realPrograms = new HashMap<>();
-private final Set<Integer> drained = new TreeSet<>();
+  private final Set<Integer> drained = new TreeSet<>();
   private Optional<ClusterMap> newestMap = Optional.empty();
   private final Map<Integer, SimNode> byId = new HashMap<>();
   private boolean mayPickIds;

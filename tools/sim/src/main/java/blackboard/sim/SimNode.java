@@ -1,5 +1,4 @@
 package blackboard.sim;
-import blackboard.legacy.OldFolder;
 
 import blackboard.api.Program;
 import blackboard.core.Node;
@@ -13,6 +12,7 @@ import blackboard.core.host.Processor;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
+import blackboard.legacy.OldFolder;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.error.ProgramException;
@@ -250,7 +250,7 @@ final class SimNode {
     Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
     var found = new Recovery(disk.mount(() -> step(self), this::requireOffLoop));
     OldFolder.judge(found, _ -> true);
-startedWithMap = found.readBlob("map").isPresent();
+    startedWithMap = found.readBlob("map").isPresent();
     if (acceptsLoss) {
       var _ = SavedMap.noteFinalLoss(found, false);
     }

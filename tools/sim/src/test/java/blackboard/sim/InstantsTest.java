@@ -94,7 +94,10 @@ class InstantsTest {
     script = new Script(5, partitions, new Offers(false));
     LongStream.range(0, 20).forEach(id -> write(id, 90));
     List<SimNode> fast =
-        script.placement(script.partition(0)).replicas().stream().limit(2).map(script.cluster::node).toList();
+        script.placement(script.partition(0)).replicas().stream()
+            .limit(2)
+            .map(script.cluster::node)
+            .toList();
     script.cluster.nodes().forEach(SimNode::kill);
     fast.forEach(SimNode::start);
     fast.forEach(node -> node.process().stepWallClock(600 * SECONDS));

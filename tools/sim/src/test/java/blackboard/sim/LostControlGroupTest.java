@@ -1,12 +1,12 @@
 package blackboard.sim;
-import blackboard.client.deploy.Dropping;
-import blackboard.client.Match;
-import blackboard.client.AsyncSpace;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.client.deploy.Dropping;
 import blackboard.core.health.Removal;
 import blackboard.core.limits.Tuning;
 import blackboard.sim.TreeSum.Note;
@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostControlGroupTest {
   private Script script;
   private List<Integer> voters;
-private SpaceSpec spec;
-private AsyncSpace space;
+  private SpaceSpec spec;
+  private AsyncSpace space;
 
   /** The space's one partition keeps a majority, or at least one replica, among the others. */
   private void start(long seed, int nodes) {
@@ -67,10 +67,13 @@ private AsyncSpace space;
     SpaceSpec next = script.await(script.clients.create("next", new TreeSum(false), 1, false));
     script.runFor(30 * SECONDS);
     assertThat(next.id()).isGreaterThan(spec.id() + 1000);
-    assertThat(script.cluster.staying()).allMatch(it -> it.map().orElseThrow().space("next").isPresent());
+    assertThat(script.cluster.staying())
+        .allMatch(it -> it.map().orElseThrow().space("next").isPresent());
     assertThat(script.health().problems()).isEmpty();
-    assertThat(script.placement(Group.CONTROL).replicas()).hasSizeGreaterThanOrEqualTo(Math.min(3, script.cluster.staying().size()));
-    assertThat(script.await(script.clients.insist(() -> space.readAll(Match.of(Note.class))))).hasSize(1);
+    assertThat(script.placement(Group.CONTROL).replicas())
+        .hasSizeGreaterThanOrEqualTo(Math.min(3, script.cluster.staying().size()));
+    assertThat(script.await(script.clients.insist(() -> space.readAll(Match.of(Note.class)))))
+        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -78,7 +81,8 @@ private AsyncSpace space;
   void itsNodesAreRemoved(long seed, int nodes) {
     start(seed, nodes);
     destroyVoters();
-    assertThat(Removal.plan(AcceptedLossTest.health(script), voters).risky()).contains(Group.CONTROL);
+    assertThat(Removal.plan(AcceptedLossTest.health(script), voters).risky())
+        .contains(Group.CONTROL);
     remove();
     assertWorksAsOne();
   }
@@ -107,7 +111,8 @@ private AsyncSpace space;
     silent.kill();
     Removal plan = Removal.plan(AcceptedLossTest.health(script), voters);
     assertThat(plan.waitingGroups()).doesNotContain(Group.CONTROL);
-    assertThat(plan.obstacles().getFirst()).contains("the control group also waits for node " + silent.id());
+    assertThat(plan.obstacles().getFirst())
+        .contains("the control group also waits for node " + silent.id());
   }
 
   @ParameterizedTest

@@ -147,16 +147,16 @@ class OldFoldersTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aLoneNodesFolderLeadsNothingOnceItHasMovedAndGrownElsewhere(boolean hadShrunk) {
-Script script = new Script(hadShrunk ? 2 : 1, 2, new TreeSum(false));
-SimNode node = script.cluster.node(1);
-if (hadShrunk) {
-script.operator.drain(script.cluster.node(2));
-script.rest();
-script.runFor(5 * SECONDS);
-node.notInJoin = List.of(script.cluster.node(2));
-}
+  @ValueSource(booleans = {false, true})
+  void aLoneNodesFolderLeadsNothingOnceItHasMovedAndGrownElsewhere(boolean hadShrunk) {
+    Script script = new Script(hadShrunk ? 2 : 1, 2, new TreeSum(false));
+    SimNode node = script.cluster.node(1);
+    if (hadShrunk) {
+      script.operator.drain(script.cluster.node(2));
+      script.rest();
+      script.runFor(5 * SECONDS);
+      node.notInJoin = List.of(script.cluster.node(2));
+    }
     node.kill();
     SimDisk.Folder left = node.disk.exchange(new SimDisk.Folder(node.disk.copy(), new byte[0]));
     node.start();

@@ -1,6 +1,4 @@
 package blackboard.sim;
-import org.junit.jupiter.api.Timeout;
-import java.util.function.IntUnaryOperator;
 
 import static blackboard.sim.SimClients.PROGRESS_NANOS;
 import static blackboard.sim.Timeline.SECONDS;
@@ -8,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
 import blackboard.core.agent.SavedMap;
-import blackboard.core.limits.Tuning;
 import blackboard.core.limits.Limits;
+import blackboard.core.limits.Tuning;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.wire.FormatLevel;
@@ -32,6 +30,7 @@ import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,7 +41,8 @@ class OldReleasesTest {
   private static final Path LONE_NODES = HOME.resolve("runtime/node/src/test/resources");
 
   /** {@code scripts/write-old-cluster.sh} made it with 0.5.0. Node 3 has 100 of the accounts. */
-  private static final Path THREE_NODES = HOME.resolve("tools/sim/src/test/resources/cluster-5.zip");
+  private static final Path THREE_NODES =
+      HOME.resolve("tools/sim/src/test/resources/cluster-5.zip");
 
   private static final Map<String, Long> ALL_ACCOUNTS = Map.of("bank", 200L);
 
@@ -59,7 +59,13 @@ class OldReleasesTest {
       long heap = 1L << 30;
       var sizes =
           new Sizes(
-              storage, Limits.forHeap(heap), Tuning.DEFAULT, 1 << 20, 128 << 20, heap, FormatLevel.FLOOR);
+              storage,
+              Limits.forHeap(heap),
+              Tuning.DEFAULT,
+              1 << 20,
+              128 << 20,
+              heap,
+              FormatLevel.FLOOR);
       cluster = new SimCluster(world, sizes, folders.size(), UnaryOperator.identity());
       cluster.markCreated();
       for (SimNode node : cluster.nodes()) {
@@ -72,7 +78,10 @@ class OldReleasesTest {
 
     static Upgraded ofThree() {
       return new Upgraded(
-          1, List.of("node-1/", "node-2/", "node-3/").stream().map(it -> read(THREE_NODES, it)).toList());
+          1,
+          List.of("node-1/", "node-2/", "node-3/").stream()
+              .map(it -> read(THREE_NODES, it))
+              .toList());
     }
 
     void start(int... nodes) {
@@ -84,8 +93,13 @@ class OldReleasesTest {
       SimNode node = cluster.node(id);
       node.start();
       node.crashAfter(step, node::cutPower);
-      world.timeline().runUntil(
-          () -> !node.isRunning() || node.status().filter(it -> it.replicas().size() > 1).isPresent(), PROGRESS_NANOS);
+      world
+          .timeline()
+          .runUntil(
+              () ->
+                  !node.isRunning()
+                      || node.status().filter(it -> it.replicas().size() > 1).isPresent(),
+              PROGRESS_NANOS);
       node.crashAfter(0, () -> {});
       return !node.isRunning();
     }
@@ -101,15 +115,15 @@ class OldReleasesTest {
     }
 
     private boolean hasNewAddresses(ClusterMap map) {
-return map.members().stream().allMatch(it -> it.address().equals(SimNode.addressOf(it.id())));
-}
+      return map.members().stream().allMatch(it -> it.address().equals(SimNode.addressOf(it.id())));
+    }
 
-Map<String, Long> tuplesBySpace() {
+    Map<String, Long> tuplesBySpace() {
       Map<String, Long> counts = new TreeMap<>();
       for (SpaceSpec spec : clients.await(clients.operator().currentMap()).specs()) {
         // A run that a paused rule holds up has no snapshot.
-if (!spec.pausedRules().isEmpty()) continue;
-var backup = Backup.save(clients.operator(), spec.name(), OutputStream.nullOutputStream());
+        if (!spec.pausedRules().isEmpty()) continue;
+        var backup = Backup.save(clients.operator(), spec.name(), OutputStream.nullOutputStream());
         counts.put(spec.name(), clients.await(backup).tuples());
       }
       return counts;
@@ -124,7 +138,8 @@ var backup = Backup.save(clients.operator(), spec.name(), OutputStream.nullOutpu
     }
 
     List<Group> intactGroups(int node) {
-      var reply = clients.operator().node(cluster.node(node).address(), new NodeRequest.GetIntact());
+      var reply =
+          clients.operator().node(cluster.node(node).address(), new NodeRequest.GetIntact());
       return ((NodeReply.Intact) clients.await(reply)).groups();
     }
   }
@@ -145,7 +160,15 @@ var backup = Backup.save(clients.operator(), spec.name(), OutputStream.nullOutpu
   }
 
   @ParameterizedTest
-  @CsvSource({"data-folder-1.zip, ''", "new-forms-5.zip, data/", "busy-node-1.zip, data/", "busy-node-2.zip, data/", "busy-node-3.zip, data/", "busy-node-4.zip, data/", "busy-node-5.zip, data/"})
+  @CsvSource({
+    "data-folder-1.zip, ''",
+    "new-forms-5.zip, data/",
+    "busy-node-1.zip, data/",
+    "busy-node-2.zip, data/",
+    "busy-node-3.zip, data/",
+    "busy-node-4.zip, data/",
+    "busy-node-5.zip, data/"
+  })
   void aLoneFolderOpensWholeThroughPowerCuts(String fixture, String folder) {
     List<Map<String, byte[]>> files = List.of(read(LONE_NODES.resolve(fixture), folder));
     var calm = new Upgraded(0, files);
@@ -155,26 +178,27 @@ var backup = Backup.save(clients.operator(), spec.name(), OutputStream.nullOutpu
     // These folders are large, so a cut at each step would take minutes.
     var upgraded = new Upgraded(1, files);
     int step = 1;
-while (upgraded.cutsStartShort(1, step)) step *= 2;
-upgraded.awaitHealth();
+    while (upgraded.cutsStartShort(1, step)) step *= 2;
+    upgraded.awaitHealth();
 
-assertThat(step).isGreaterThan(16);
-assertThat(upgraded.savedLevel(1)).isEqualTo(FormatLevel.FLOOR);
+    assertThat(step).isGreaterThan(16);
+    assertThat(upgraded.savedLevel(1)).isEqualTo(FormatLevel.FLOOR);
     assertThat(upgraded.tuplesBySpace()).isNotEmpty().isEqualTo(calm.tuplesBySpace());
   }
 
   @Test
   void aMembersFolderOpensWholeThoughThePowerIsCutAtEachStep() {
     int step = 0;
-for (boolean wasCut = true; wasCut; ) {
-var upgraded = Upgraded.ofThree();
-upgraded.start(2, 3);
-wasCut = upgraded.cutsStartShort(1, ++step);
-upgraded.start(1);
-upgraded.awaitHealth();
-upgraded.cluster.node(2).kill(); assertThat(upgraded.tuplesBySpace()).as("step %d", step).isEqualTo(ALL_ACCOUNTS);
-}
-assertThat(step).isGreaterThan(20);
+    for (boolean wasCut = true; wasCut; ) {
+      var upgraded = Upgraded.ofThree();
+      upgraded.start(2, 3);
+      wasCut = upgraded.cutsStartShort(1, ++step);
+      upgraded.start(1);
+      upgraded.awaitHealth();
+      upgraded.cluster.node(2).kill();
+      assertThat(upgraded.tuplesBySpace()).as("step %d", step).isEqualTo(ALL_ACCOUNTS);
+    }
+    assertThat(step).isGreaterThan(20);
   }
 
   @Test
@@ -207,7 +231,9 @@ assertThat(step).isGreaterThan(20);
     upgraded.start(1, 2, 3);
     upgraded.awaitHealth();
     SimNode sleeper = upgraded.cluster.node(3);
-    var _ = upgraded.clients.await(new Operator(upgraded.world, upgraded.cluster, upgraded.clients).finalizeUpgrade());
+    var _ =
+        upgraded.clients.await(
+            new Operator(upgraded.world, upgraded.cluster, upgraded.clients).finalizeUpgrade());
     sleeper.cutPower();
     sleeper.disk.restore(read(THREE_NODES, "node-3/"));
 

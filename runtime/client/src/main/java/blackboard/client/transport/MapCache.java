@@ -1,10 +1,10 @@
 package blackboard.client.transport;
-import blackboard.wire.Speaks;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;

@@ -27,8 +27,10 @@ record ControlFounding(List<Integer> awaited, Optional<BestLog> word) {
     if (!control.isLostWithout(out) || health.map().version() <= 1) {
       return Optional.empty();
     }
-    List<Member> rest = health.map().members().stream().filter(it -> !out.contains(it.id())).toList();
-    List<Integer> awaited = rest.stream().map(Member::id).filter(it -> !showsItsReplicas(health, it)).toList();
+    List<Member> rest =
+        health.map().members().stream().filter(it -> !out.contains(it.id())).toList();
+    List<Integer> awaited =
+        rest.stream().map(Member::id).filter(it -> !showsItsReplicas(health, it)).toList();
     // It has no live parent in the tree, so it looks for the control group itself.
     Optional<Member> founder = rest.stream().min(Comparator.comparingInt(Member::slot));
     return Optional.of(

@@ -1,10 +1,10 @@
 package blackboard.core.health;
-import java.util.Optional;
 
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
+import java.util.Optional;
 
 /** Frees the groups that wait for no node, but only for an operator to accept a loss. */
 public final class LossAcceptance {

@@ -1,5 +1,4 @@
 package blackboard.core.health;
-import java.util.Optional;
 
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /**
@@ -47,10 +47,11 @@ public record Removal(
       if (!it.awaited().isEmpty()) obstacles.add(alsoWaits(health, Group.CONTROL, it.awaited()));
     });
     for (GroupHealth group : health.groups()) {
-      if (!group.mayWaitFor(gone) || (founding.isPresent() && group.group().equals(Group.CONTROL))) {
+      if (!group.mayWaitFor(gone)
+          || (founding.isPresent() && group.group().equals(Group.CONTROL))) {
         continue;
       }
-      
+
       List<Integer> rest = group.voters().stream().filter(node -> !gone.contains(node)).toList();
       // If those are no majority, the gone may have taken in a newcomer or put them out, unseen.
       boolean outnumbered = 2 * rest.size() <= group.voters().size();
@@ -64,15 +65,13 @@ public record Removal(
       silent.removeIf(node -> health.map().member(node).isEmpty());
       if (!silent.isEmpty() && (group.isBeyondItsLogs() || !group.hasSureMajorityWithout(gone))) {
         obstacles.add(alsoWaits(health, group.group(), silent));
-      } else if (group.isLostWithout(gone)) {
-        continue;
       } else if (group.bestLog().heir().isPresent()) {
         if (isHeirCertain(group, gone)) {
           waiting.add(group.bestLog());
           survivors.add(group.bestLog().heir().orElseThrow().node());
         }
         risky.add(group.group());
-      } else if (!group.blank() && group.answering().containsAll(rest)) {
+      } else if (!group.blank() && !group.isLostWithout(gone) && group.answering().containsAll(rest)) {
         // A voter that has yet to open its replica would not hear. The next plan has its group.
         waiting.add(group.bestLog());
         survivors.addAll(group.answering());

@@ -81,7 +81,7 @@ public final class Recovery {
     this.disk = disk;
     this.names = disk.list();
     this.witness = Witness.decode(disk.readWitness());
-this.replaced = Witness.decode(disk.readReplacedWitness());
+    this.replaced = Witness.decode(disk.readReplacedWitness());
     for (String name : names) {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
@@ -113,9 +113,9 @@ this.replaced = Witness.decode(disk.readReplacedWitness());
   /** Concludes that the folder whose place this one has taken is a later copy of it. */
   public void takeForOldCopy() {
     isOldCopy = true;
-      loseEnd("it is a copy that lacks what this node has written since, to another copy");
-      // It goes on beyond the other, so that the folder which ran last is always the further.
-      lastNumber = Math.max(lastNumber, Segment.numberAt(replaced.orElseThrow().own().position()));
+    loseEnd("it is a copy that lacks what this node has written since, to another copy");
+    // It goes on beyond the other, so that the folder which ran last is always the further.
+    lastNumber = Math.max(lastNumber, Segment.numberAt(replaced.orElseThrow().own().position()));
   }
 
   /** Has the whole log written again, and lets no operator's word vouch for it. */
@@ -301,12 +301,13 @@ this.replaced = Witness.decode(disk.readReplacedWitness());
 
   /**
    * Only the newest segment can hold what a failed sync has left. Each other one was synced before
-   * the next began, and each checkpoint before the log named it. 
+   * the next began, and each checkpoint before the log named it.
    */
   private void saveLog(Rewriter rewriter) {
-    
+
     segments.forEach((segment, length) -> {
-      if (mayHideDamage || (segment.position(length) == endPosition && endPosition > syncedPosition)) {
+      if (mayHideDamage
+          || (segment.position(length) == endPosition && endPosition > syncedPosition)) {
         rewriter.rewrite(segment.name(), segment.salt(), length);
       } else {
         rewriter.sync(segment.name(), segment.salt(), length);
@@ -397,7 +398,7 @@ this.replaced = Witness.decode(disk.readReplacedWitness());
       end = new Mark(segment.salt(), offset);
       endPosition = segment.position(offset);
       witnessed |= witness.filter(it -> it.isReachedBy(end)).isPresent();
-reachesReplaced |= replaced.filter(it -> it.isReachedBy(end)).isPresent();
+      reachesReplaced |= replaced.filter(it -> it.isReachedBy(end)).isPresent();
     }
   }
 

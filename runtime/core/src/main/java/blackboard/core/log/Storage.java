@@ -63,7 +63,7 @@ public final class Storage implements AutoCloseable {
   private final SharedLog log;
   private final Optional<String> doubt;
   private final boolean mayHideDamage;
-private final long bootId;
+  private final long bootId;
   private final Optional<Long> standIn;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
@@ -94,7 +94,7 @@ private final long bootId;
     this.shelf = new Shelf(disk);
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
-this.mayHideDamage = recovered.mayHideDamage();
+    this.mayHideDamage = recovered.mayHideDamage();
     this.bootId =
         doubt.isEmpty()
             ? recovered.bootId()

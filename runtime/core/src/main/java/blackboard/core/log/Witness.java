@@ -55,5 +55,4 @@ record Witness(Mark end, Reach own, Reach original) {
   boolean isReachedBy(Mark segmentEnd) {
     return end.salt() == segmentEnd.salt() && end.offset() <= segmentEnd.offset();
   }
-
 }

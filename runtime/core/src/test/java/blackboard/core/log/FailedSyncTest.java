@@ -106,8 +106,8 @@ class FailedSyncTest {
     work(rig);
     Arrays.fill(rig.disk.files.get("log-00000001").synced, 3000, 4000, (byte) 0);
     var found = new Recovery(rig.disk);
-found.suspectHiddenDamage();
-rig.restart(found, _ -> {});
+    found.suspectHiddenDamage();
+    rig.restart(found, _ -> {});
     checkThatTheNextStartLasts(rig, "a hole in a segment that is not the newest");
   }
 

@@ -196,7 +196,6 @@ final class Probe implements AutoCloseable {
     return answers;
   }
 
-
   /** The statuses of the nodes that answer, by address. */
   Map<String, NodeStatus> statuses(Collection<String> addresses) {
     return statuses(cluster(), addresses);

@@ -7,7 +7,6 @@ import blackboard.net.UsersFiles;
 import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;
 import blackboard.node.process.JvmFlags;
-import blackboard.program.Discards;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;

@@ -1,9 +1,4 @@
 package blackboard.node.process;
-import blackboard.wire.control.NodeReply.Levels;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
@@ -14,13 +9,18 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeReply.Levels;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Asks about a cluster for a node that does not listen yet, and so is counted nowhere. */
@@ -45,7 +45,10 @@ final class OtherNodes {
 
   /** The levels of the nodes that answer, by address. It ends at the first that decides. */
   static Map<String, Levels> levels(
-      long cluster, List<String> seeds, Optional<Credentials> credentials, Predicate<Levels> decides) {
+      long cluster,
+      List<String> seeds,
+      Optional<Credentials> credentials,
+      Predicate<Levels> decides) {
     try (NioNetwork network = NioNetwork.start("inquiry", credentials, _ -> {})) {
       return new OtherNodes(network, cluster).levels(seeds, decides);
     }
@@ -64,7 +67,9 @@ final class OtherNodes {
     CompletableFuture<?>[] calls =
         seeds.stream()
             .limit(MOST_SEEDS_ASKED)
-            .map(seed -> call(seed, question).thenAccept(it -> it.ifPresent(body -> heard.accept(seed, body))))
+            .map(seed ->
+                call(seed, question)
+                    .thenAccept(it -> it.ifPresent(body -> heard.accept(seed, body))))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.anyOf(decided, CompletableFuture.allOf(calls)).join();
     return Map.copyOf(answers);

@@ -1,8 +1,4 @@
 package blackboard.node.process;
-import blackboard.wire.Envelope;
-import blackboard.core.log.Identity;
-import blackboard.legacy.OldFolder;
-import blackboard.legacy.EarlyStart;
 
 import blackboard.core.Node;
 import blackboard.core.agent.Lineage;
@@ -14,8 +10,11 @@ import blackboard.core.agent.SavedMap;
 import blackboard.core.health.Health;
 import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
+import blackboard.core.log.Identity;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
+import blackboard.legacy.EarlyStart;
+import blackboard.legacy.OldFolder;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
@@ -24,6 +23,7 @@ import blackboard.net.NioNetwork;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.budget.Budget;
+import blackboard.wire.Envelope;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grants;
 import blackboard.wire.control.ClusterMap;
@@ -344,7 +344,9 @@ public final class RunningNode implements AutoCloseable {
   private void requireNoEarlierRelease(Recovery folder, Address own) {
     List<String> seeds = settings.join().stream().map(Address::toString).toList();
     List<String> peers =
-        EarlyStart.whomToAsk(folder, seeds).stream().filter(it -> !it.equals(own.toString())).toList();
+        EarlyStart.whomToAsk(folder, seeds).stream()
+            .filter(it -> !it.equals(own.toString()))
+            .toList();
     if (peers.isEmpty()) {
       return;
     }

@@ -1,5 +1,4 @@
 package blackboard.node.process;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -105,11 +105,19 @@ class Level5FixtureTest {
   void aRestoreSaysIfItsBackupHoldsNoIdempotencyKeys(String fixture) throws IOException {
     Fixtures.unpack(fixture, folder);
     List<String> caveats = new ArrayList<>();
-    var wishes = new Restore.Wishes(Optional.empty(), OptionalInt.empty(), OptionalInt.empty(), Optional.empty(), caveats::add);
+    var wishes =
+        new Restore.Wishes(
+            Optional.empty(),
+            OptionalInt.empty(),
+            OptionalInt.empty(),
+            Optional.empty(),
+            caveats::add);
     try (Embedded embedded = Embedded.start()) {
       Restore.from(folder.resolve("backup"), embedded.client(), wishes);
     }
-    assertThat(caveats).filteredOn(it -> it.contains("no idempotency keys")).hasSize(fixture.equals(FIXTURES.getFirst()) ? 1 : 0);
+    assertThat(caveats)
+        .filteredOn(it -> it.contains("no idempotency keys"))
+        .hasSize(fixture.equals(FIXTURES.getFirst()) ? 1 : 0);
   }
 
   @ParameterizedTest

@@ -53,7 +53,12 @@ class OldReleasesCopyTest {
       int format = 1;
       long saltOfALaterSegment = 77;
       disk.writeWitness(
-          ByteBuffer.allocate(28).putInt(format).putLong(saltOfALaterSegment).putLong(100).putLong(bootId).array());
+          ByteBuffer.allocate(28)
+              .putInt(format)
+              .putLong(saltOfALaterSegment)
+              .putLong(100)
+              .putLong(bootId)
+              .array());
     }
     Files.move(data, folder.resolve("original"));
     Fixtures.unpack(FIXTURE, folder.resolve("copy"));

@@ -1,8 +1,8 @@
 package blackboard.client.backup.legacy;
-import blackboard.client.backup.BackupFile;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.backup.BackupFile;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Content;
@@ -18,7 +18,6 @@ public final class FirstFormat {
 
   public static List<Content> contentsOf(BackupFile.Part part, Schema schema) {
     return switch (part) {
-      
       case BackupFile.Tuples(int type, List<byte[]> tuples) ->
           tuples.stream()
               .<Content>map(bytes ->
@@ -39,7 +38,11 @@ public final class FirstFormat {
               .toList();
       case BackupFile.WaitingRemoval(int type, Position position) ->
           List.of(new Content.WaitingRemoval(type, position));
-      case BackupFile.Head _, BackupFile.Contents _, BackupFile.Replicas _, BackupFile.Memos _, BackupFile.End _ ->
+      case BackupFile.Head _,
+          BackupFile.Contents _,
+          BackupFile.Replicas _,
+          BackupFile.Memos _,
+          BackupFile.End _ ->
           List.of();
     };
   }
