@@ -71,7 +71,9 @@ public record Removal(
           survivors.add(group.bestLog().heir().orElseThrow().node());
         }
         risky.add(group.group());
-      } else if (!group.blank() && !group.isLostWithout(gone) && group.answering().containsAll(rest)) {
+      } else if (!group.blank()
+          && !group.isLostWithout(gone)
+          && group.answering().containsAll(rest)) {
         // A voter that has yet to open its replica would not hear. The next plan has its group.
         waiting.add(group.bestLog());
         survivors.addAll(group.answering());
