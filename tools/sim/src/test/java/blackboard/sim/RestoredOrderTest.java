@@ -132,15 +132,11 @@ class RestoredOrderTest {
     }
   }
 
-  /** Its rule is sure to consume each tuple, once the other lets the run go on. */
   record Consumed() implements Program {
     @Override
     public void define(Rules rules) {
-      var keys = rules.hashed(Long.class);
-      rules.inRuns();
-      var adds = rules.bag(Add.class, keys, Add::key).merge((_, next) -> next);
-      rules.rule("add", adds).stage(_ -> 1).fire((_, _) -> {});
-      rules.rule("open", rules.bag(Open.class, keys, Open::key)).fire((_, _) -> {});
+      var adds = rules.bag(Add.class, rules.hashed(Long.class), Add::key).merge((_, next) -> next);
+      rules.rule("add", adds).fire((_, _) -> {});
     }
   }
 
@@ -194,25 +190,15 @@ class RestoredOrderTest {
     script.runFor(Duration.ofSeconds(5).toNanos());
   }
 
-  record QueueInRuns() implements Program {
-    @Override
-    public void define(Rules rules) {
-      rules.inRuns();
-      new Queue().define(rules);
-    }
-  }
-
   @Test
-  void soDoThoseThatARuleWasAboutToConsume() {
+  void soDoThoseThatWaitedForAPausedRule() {
     Script script = new Script(3, 1, new Consumed());
-    script.await(script.clients.pause(script.spec, "open", true));
-    List<Add> written = new Random(1).longs(30).mapToObj(key -> new Add(key, 1)).toList();
-    var all = new ArrayList<Record>(written);
-    all.add(new Open(1));
-    script.await(script.space.write(all));
+    script.await(script.clients.pause(script.spec, "add", true));
     script.runFor(Duration.ofSeconds(1).toNanos());
+    List<Add> written = new Random(1).longs(30).mapToObj(key -> new Add(key, 1)).toList();
+    script.await(script.space.write(written));
 
-    AsyncSpace plain = script.deploy(new QueueInRuns());
+    AsyncSpace plain = script.deploy(new Queue());
     assertThat(script.await(plain.readAll(Match.of(Add.class).orderBy("amount"))))
         .isEqualTo(written);
   }

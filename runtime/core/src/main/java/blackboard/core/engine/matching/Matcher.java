@@ -1,5 +1,6 @@
 package blackboard.core.engine.matching;
 
+import blackboard.wire.FormatChange;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.reservations.Reservations;
@@ -62,7 +63,6 @@ public final class Matcher {
   private final GrowthAllowance room;
   public final PausedTriggers paused;
   public final OwedMerges owed;
-  private final NewArrivals newArrivals;
   public final RetryMarks retried;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
@@ -107,7 +107,6 @@ public final class Matcher {
     this.audience = audience;
     owed = new OwedMerges(context, room.rewriteBytes());
     retried = new RetryMarks(context);
-    newArrivals = new NewArrivals(context);
     paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       // A paused rule gets no tasks, but its timers must start.
@@ -236,13 +235,9 @@ public final class Matcher {
     if (!joins
         && !store.isEmpty(Trees.parked(type))
         && !store.contains(Trees.arrived(type), parcel.high(), parcel.low(), parcel.row())) {
-      newArrivals.store();
       new ParkedArrivals(store, parcel.spot()).dateBefore(parcel.row(), context::nowMillis);
     }
-    if (!joins) {
-      newArrivals.add(placed);
-    }
-    long arrived = !joins && role.lingers() ? date(role, placed) : arrivedMillis(role, placed);
+    long arrived = !joins && (role.lingers() || role.timed()) ? number(role, placed) : arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {
       if (!hasTasks || rule.looksAtTrigger()) {
         schedule(rule, placed, placed.row(), arrived);
@@ -309,12 +304,6 @@ public final class Matcher {
       context.trace(time -> new TraceEvent.Waited(time, new Tuple(type, bytes)));
       blocked.drop(type, high, low, row);
       var tuple = new Parcel(type, high, low, row, bytes);
-      if (role.type().merge() != null
-          && !ParkedArrivals.mayBeAt(row)
-          && !store.contains(Trees.arrived(type), high, low, row)) {
-        // It may have been taken in the batch in which it arrived.
-        newArrivals.add(tuple);
-      }
       schedule(role, tuple);
       crowds.returned(tuple);
       changed(type, high, low);
@@ -328,7 +317,6 @@ public final class Matcher {
       store(fresh.get(i));
     }
     fresh.clear();
-    newArrivals.store();
     spare = null;
   }
 
@@ -509,22 +497,35 @@ public final class Matcher {
 
   /** Notes when a tuple arrived, unless that has been noted. */
   private long date(Role role, Parcel stored) {
-    int tree = Trees.arrived(stored.type());
-    byte[] noted = store.get(tree, stored.high(), stored.low(), stored.row());
-    if (noted != null) {
-      return Arrival.decode(noted).millis();
+    Arrival noted = Arrival.of(store, stored.type(), stored.high(), stored.low(), stored.row());
+    return noted != null ? noted.millis() : note(stored, likelyDate(role, stored), Arrival.NO_NUMBER);
+  }
+
+  /**
+   * The same for one that starts to wait in a merged bag, with its place for the day when the bag
+   * loses its merge. That is too dear for a tuple which a rule is about to consume: see
+   * journal/bugs/lost-merge-reorders-one-write.md.
+   */
+  private long number(Role role, Parcel stored) {
+    if (!context.level().has(FormatChange.ARRIVAL_NUMBERS)) {
+      return date(role, stored);
     }
-    long millis;
+    Arrival noted = Arrival.of(store, stored.type(), stored.high(), stored.low(), stored.row());
+    long millis = noted != null ? noted.millis() : likelyDate(role, stored);
+    return note(stored, millis, context.newNumber());
+  }
+
+  private long likelyDate(Role role, Parcel stored) {
     if (role.type().merge() == null) {
-      millis = Ages.arrivedMillis(context, stored.row());
-    } else if (ParkedArrivals.mayBeAt(stored.row())) {
-      var arrivals = new ParkedArrivals(store, stored.spot());
-      millis = arrivals.dateOf(stored.row()).orElseGet(context::nowMillis);
-    } else {
-      millis = context.nowMillis();
+      return Ages.arrivedMillis(context, stored.row());
     }
-    new Arrival(millis, Arrival.NO_NUMBER)
-        .save(store, stored.type(), stored.high(), stored.low(), stored.row());
+    return ParkedArrivals.mayBeAt(stored.row())
+        ? new ParkedArrivals(store, stored.spot()).dateOf(stored.row()).orElseGet(context::nowMillis)
+        : context.nowMillis();
+  }
+
+  private long note(Parcel at, long millis, long number) {
+    new Arrival(millis, number).save(store, at.type(), at.high(), at.low(), at.row());
     return millis;
   }
 
