@@ -1,6 +1,5 @@
 package blackboard.core.engine.matching;
 
-import blackboard.wire.FormatChange;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.reservations.Reservations;
@@ -31,6 +30,7 @@ import blackboard.program.RuleDef;
 import blackboard.program.TupleCosts;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayDeque;
@@ -237,7 +237,10 @@ public final class Matcher {
         && !store.contains(Trees.arrived(type), parcel.high(), parcel.low(), parcel.row())) {
       new ParkedArrivals(store, parcel.spot()).dateBefore(parcel.row(), context::nowMillis);
     }
-    long arrived = !joins && (role.lingers() || role.timed()) ? number(role, placed) : arrivedMillis(role, placed);
+    long arrived =
+        !joins && (role.lingers() || role.timed())
+            ? number(role, placed)
+            : arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {
       if (!hasTasks || rule.looksAtTrigger()) {
         schedule(rule, placed, placed.row(), arrived);
@@ -498,7 +501,9 @@ public final class Matcher {
   /** Notes when a tuple arrived, unless that has been noted. */
   private long date(Role role, Parcel stored) {
     Arrival noted = Arrival.of(store, stored.type(), stored.high(), stored.low(), stored.row());
-    return noted != null ? noted.millis() : note(stored, likelyDate(role, stored), Arrival.NO_NUMBER);
+    return noted != null
+        ? noted.millis()
+        : note(stored, likelyDate(role, stored), Arrival.NO_NUMBER);
   }
 
   /**
@@ -520,7 +525,9 @@ public final class Matcher {
       return Ages.arrivedMillis(context, stored.row());
     }
     return ParkedArrivals.mayBeAt(stored.row())
-        ? new ParkedArrivals(store, stored.spot()).dateOf(stored.row()).orElseGet(context::nowMillis)
+        ? new ParkedArrivals(store, stored.spot())
+            .dateOf(stored.row())
+            .orElseGet(context::nowMillis)
         : context.nowMillis();
   }
 

@@ -176,7 +176,10 @@ public final class Trees {
     return tuples(type) + 2;
   }
 
-  /** A tuple's {@link Arrival}, if a rule waits for its age, or if it is merged and may lie for long. */
+  /**
+   * A tuple's {@link Arrival}, if a rule waits for its age, or if it is merged and may lie for
+   * long.
+   */
   public static int arrived(int type) {
     return tuples(type) + 3;
   }
