@@ -8,7 +8,7 @@
 
 **A trap.** A rollback that is refused leaves its first note too. The note names its cluster and space, so that the repeat goes ahead there, even in a space that was once restored.
 
-**Cost.** A keyed rollback is refused while its note's partition has no leader; it could not have taken effect before that returned. A leader that is full, or lacks its program, cannot store either note.
-The rollback may be the cure for that, so it goes ahead.
+**Cost.** A keyed rollback is refused while its note's partition is down, full or without its program. One that names its revision goes ahead, since it may be the cure.
+We first let all go ahead if the leader answered at all, which left the bug for such partitions.
 
 **Tests.** `UpgradesTest.aBackupHasTheKeyOfARollbackThatHasNotEnded`, which asserted the bug before, and `aRollbackThatWasOnlyBegunCanBeRepeatedUntilItsSpaceIsRestored`.
