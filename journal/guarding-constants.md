@@ -21,7 +21,8 @@ Nothing is shared but read-only tables, so partitions need no lock, and a batch 
 - `HiddenState` stays, at two thirds of its size, to refuse the plain cases in `deploy`.
 
 **Cost.** Meridian has no changeable constant, so it has no guard on a store or a collection. The relay of `scripts/tiny-tasks.sh` has two, both in a constructor that only `define` calls.
-A program with such constants loads twice, which took the relay about 0.1 s. One rule's body, best of 12 rounds, on a busy machine:
+A program with such constants loads twice, which took the relay about 0.1 s.
+In two alternating pairs on 7 shared cores, `short-relay` ran 2.07 and 2.20 million tasks a second on 0.6.0, and 2.10 and 2.20 guarded; `short-hot` 1.89 and 2.03, and 1.92 and 2.12. One rule's body, best of 12 rounds, on a busy machine:
 
 | The body | 0.6.0 | Guarded |
 |---|--:|--:|
