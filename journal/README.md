@@ -36,6 +36,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Patching large rows by the amounts added to them](patching-rows.md)
 - [Tasks with keys on several partitions reserve them in rounds](reserving-in-rounds.md)
 - [A completion announces its outputs](announcing-outputs.md)
+- [The node that will hold bytes charges them first](the-holder-charges.md)
 - [Sweeping postponed tasks](sweeping-postponed-tasks.md)
 - [A round returns every change, not its net effect](returning-lent-rows.md)
 - [A partition slows its rhythm as its fan-out grows](pacing-by-fan-out.md)

@@ -13,4 +13,4 @@ No message or stored byte changed.
 **Cost.** A new leader of a large partition needs one or two more small rounds. A leader that waits looks for room every 10 ms. Rounds that are stuck can delay those that need the spare by a few seconds, until [their partitions are known to be lost](bugs/lost-partition-stalls-other-loans.md).
 
 **Limits,** by reading. The estimate does not foresee rows that are far larger than the last ones. Each space has its own spare, which follows the borrower's heap and not the owner's. Rounds whose charges have lapsed may all be granted at once.
-Owners that put off their grants while memory is short would cover these.
+Since 0.7.0 [owners cut or put off their grants](the-holder-charges.md), which covers these.

@@ -14,6 +14,6 @@
 
 **Cost.** Beyond three nodes, tasks with bulky outputs wait sooner in a space that is filling up. Speed was not measured.
 
-**Limits.** A sender still does not know its receivers' room. What it sends at once is a fraction of its own, which a much fuller or smaller node may lack. With 123 MB of another space on the fuller nodes in place of 51, all lived in three runs, but held up to 178 MB. In the simulator, a node with an eighth of the others' heap goes past its budget: `OtherPartitionsRoomTest.knownIssue…`.
+**Limits.** A sender still does not know its receivers' room. What it sends at once is a fraction of its own, which a much fuller or smaller node may lack. With 123 MB of another space on the fuller nodes in place of 51, all lived in three runs, but held up to 178 MB. In the simulator, a node with an eighth of the others' heap went past its budget, until [it guarded itself](../the-holder-charges.md).
 
 **Test.** `OtherPartitionsRoomTest.outputsThatAreSpreadOverManyChannelsStopInTime`.

@@ -26,6 +26,8 @@ public enum FormatChange {
   RETRY_MARKS(7),
   /** A completion announces its outputs to their partitions before it is saved. */
   ANNOUNCED_OUTPUTS(7),
+  /** A reservation says whether its owner may withhold keys for lack of room. */
+  DIVISIBLE_LOANS(7),
   /**
    * The applications that ship with this release deploy their rules, which the last may not load.
    */

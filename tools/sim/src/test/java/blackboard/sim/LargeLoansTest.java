@@ -3,7 +3,6 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -100,23 +99,22 @@ class LargeLoansTest {
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
   }
 
-  /** Expected to fail: a round's size follows what the rule's last rounds were lent. */
-  @Test
-  void knownIssueRowsThatAreFarLargerThanTheLastOnesAreLentAllAtOnce() {
-    purgeAfterBurstsThatFoundNothing(0);
-    assertThatThrownBy(() -> purgeAfterBurstsThatFoundNothing(10))
-        .hasMessageContaining("its budget is");
-  }
-
-  private static void purgeAfterBurstsThatFoundNothing(int bursts) {
-    var script = new Script(3, 6, new Purges(false), 8 << 20);
-    List<Purge> purges = LongStream.range(0, ROWS).mapToObj(id -> new Purge(-id, id)).toList();
-    for (int i = 0; i < bursts; i++) {
-      script.await(script.space.write(purges.subList(0, ROWS / 4)));
+  /**
+   * A round's size follows what the rule's last rounds were lent, which here was nothing. The
+   * rounds try for their keys, queue for them as one lane, or have one task each.
+   */
+  @ParameterizedTest
+  @CsvSource({"6,800,800,5000", "6,800,1,5000", "48,40,40,100000"})
+  void soAreRowsThatAreFarLargerThanTheLastOnes(int partitions, int rows, int sources, int bytes) {
+    var script = new Script(3, partitions, new Purges(false), 8 << 20);
+    List<Purge> purges =
+        LongStream.range(0, rows).mapToObj(id -> new Purge(-(id % sources), id)).toList();
+    for (int i = 0; i < 10; i++) {
+      script.await(script.space.write(purges.subList(0, Math.min(rows, ROWS / 4))));
       script.finish();
     }
-    for (long id = 0; id < ROWS; id++) {
-      script.await(script.space.write(new Entry(id, new byte[5000])));
+    for (long id = 0; id < rows; id++) {
+      script.await(script.space.write(new Entry(id, new byte[bytes])));
     }
     script.await(script.space.write(purges));
     script.finish();

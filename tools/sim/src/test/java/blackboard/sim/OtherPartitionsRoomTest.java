@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work at partition 0 fills partition 1, which lies on other nodes. A node fails the test if it
@@ -304,24 +305,56 @@ class OtherPartitionsRoomTest {
         .anyMatch(it -> it.contains("earlier outputs"));
   }
 
-  /** Expected to fail: what a sender has on its way is a share of its own room. */
-  @Test
-  void knownIssueSuchOutputsOverrunAMuchSmallerNode() {
-    assertThatThrownBy(() -> spreadOutputs(8 * HEAP_BYTES, HEAP_BYTES))
-        .hasMessageContaining("its budget is");
-    spreadOutputs(HEAP_BYTES, HEAP_BYTES);
-  }
-
-  private static void spreadOutputs(long heapBytes, long lastNodesHeapBytes) {
-    var script = new Script(6, 32, spreading(), heapBytes);
+  /** What a sender has on its way is a share of its own room. A node fails past its budget. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 32})
+  void spreadOutputsDoNotOverrunASmallerNode(int timesSmaller) {
+    var script = new Script(6, 32, spreading(), timesSmaller * HEAP_BYTES);
     SimNode last = script.cluster.node(6);
     last.kill();
-    last.setHeapBytes(lastNodesHeapBytes);
+    last.setHeapBytes(HEAP_BYTES);
     last.start();
     script.rest();
     script.await(
         script.space.write(LongStream.range(0, 6000).mapToObj(id -> new Order(0, id)).toList()));
     script.runFor(5 * SECONDS);
+
+    last.kill();
+    last.setHeapBytes(32 * HEAP_BYTES);
+    last.start();
+    if (timesSmaller == 32) {
+      script.finish();
+      assertThat(script.await(script.space.count(Match.of(Done.class)))).isEqualTo(6000);
+    }
+  }
+
+  @Test
+  void norDoOutputsThatMeetAtAPartitionWhichItLeads() {
+    Program program =
+        rules -> {
+          var ids = rules.hashed(Long.class);
+          var done = rules.bag(Done.class, ids, Done::account);
+          rules
+              .rule("render", rules.bag(Order.class, ids, Order::id))
+              .fire((it, out) -> out.emit(done, new Done(it.queue, it.id, new byte[5000])));
+        };
+    var script = new Script(6, 32, program, 32 * HEAP_BYTES);
+    SimNode small = script.cluster.node(6);
+    small.kill();
+    small.setHeapBytes(HEAP_BYTES);
+    small.start();
+    script.runFor(40 * SECONDS);
+    var type = script.space.type("Done");
+    long key =
+        LongStream.range(0, 1000)
+            .filter(it ->
+                script.leader(script.partition(type.partitionOf(type.key(it), 32))).equals(small))
+            .findFirst()
+            .orElseThrow();
+    script.await(
+        script.space.write(LongStream.range(0, 4000).mapToObj(id -> new Order(key, id)).toList()));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Done.class)))).isEqualTo(4000);
   }
 
   private static Program spreading() {

@@ -145,10 +145,10 @@ class OutgrownNodeTest {
     returnWhileLoading(1, 50_000);
   }
 
-  /** Expected to fail: a checkpoint's file says nothing of what each row costs beside its bytes. */
+  /** A checkpoint's file says nothing of what each row costs beside its bytes. */
   @Test
-  void knownIssueOneOfSmallRowsCountsForTooLittle() {
-    assertThatThrownBy(() -> returnWhileLoading(1150, 0)).hasMessageContaining("its budget is");
+  void soDoesOneOfSmallRows() {
+    returnWhileLoading(1150, 0);
   }
 
   /** Each of two partitions takes two thirds of its account, and it has only one of them. */

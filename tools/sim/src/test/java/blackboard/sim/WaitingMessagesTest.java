@@ -9,6 +9,8 @@ import blackboard.api.Rules;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
+import blackboard.wire.memory.Use;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 /** A leader keeps its messages until the entries before them commit. */
@@ -35,26 +37,32 @@ class WaitingMessagesTest {
   private long repeatedBytes;
 
   /**
-   * Expected to fail: the node's account should grow by the messages' size. One leader repeats each
-   * of its own here, in place of the hundreds of leaders that it takes to fill a node.
+   * One leader repeats each of its own here, in place of the hundreds of leaders that it takes to
+   * fill a node.
    */
   @Test
-  void knownIssueMessagesThatWaitForACommitAreNotCounted() {
+  void theyAreCountedAndTheirLeaderMakesNoMoreUntilTheyHaveLeft() {
     Script script = new Script(3, 2, new Shipping(), HEAP_BYTES, (_, it) -> repeating(it));
     script.await(script.space.write(new Order(1)));
     script.finish();
     SimNode leader = script.leader(script.partition(1));
     long bytesBefore = leader.memory().heldBytes();
 
-    var _ = script.isolate(leader);
+    Runnable heal = script.isolate(leader);
     repeats = true;
-    var write = script.space.write(new Order(1));
+    var write = script.space.write(Collections.nCopies(10, new Order(1)));
     script.runFor(50 * MILLIS);
 
     assertThat(write).isNotDone();
     assertThat(script.cluster.leader(script.partition(1))).contains(leader);
-    assertThat(repeatedBytes).isGreaterThan(HEAP_BYTES / 5);
-    assertThat(leader.memory().heldBytes() - bytesBefore).isLessThan(repeatedBytes / 10);
+    assertThat(repeatedBytes).as("one batch's").isBetween(HEAP_BYTES / 5L, HEAP_BYTES / 3L);
+    assertThat(leader.memory().heldBytes() - bytesBefore).isGreaterThan(repeatedBytes);
+
+    repeats = false;
+    script.runFor(10_000 * MILLIS);
+    heal.run();
+    script.finish();
+    assertThat(leader.memory().heldBytes(Use.ENTRIES)).isLessThan(repeatedBytes / 2);
   }
 
   private Machine repeating(Machine machine) {

@@ -6,6 +6,7 @@ import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Due;
+import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.Pressure;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -19,7 +20,8 @@ import java.util.SequencedSet;
  * channel's new position commits with its effects, so it counts once however often it is sent.
  *
  * <p>Every chunk is accepted sooner or later, whether or not its tasks can run. So a full channel
- * always drains while its receiver lives, and no cycle of rules can deadlock.
+ * always drains while its receiver lives, and no cycle of rules can deadlock. Only a node that
+ * could not hold a chunk drops it, and asks for it again when it can.
  *
  * <p>A deferred chunk <i>rests</i>, unlogged, until an opening says that it is owed. Its tuples
  * then enter in the batch that runs their tasks, and are mostly never stored here. It is accepted
@@ -55,6 +57,7 @@ public final class Receivers {
   private final Outgoing outgoing;
   private final ChannelPace pace;
   private final Doorstep doorstep;
+  private final LeadersRoom room;
   private final long ackBytes;
   private final long enoughBytes;
   private final ByPartition<Receiver> receivers;
@@ -65,6 +68,10 @@ public final class Receivers {
   private final Relief relief = new Relief();
   private long restingBytes;
   private long arrivalBytes;
+
+  /** Of the arrivals that are not deferred. The others are mostly never stored. */
+  private long promptBytes;
+
   private int arrivalsWithLetters;
   private long newestVersion;
 
@@ -93,6 +100,9 @@ public final class Receivers {
     long owedSinceMillis;
     long complainAfterMillis;
 
+    /** The size of its next chunk, if that was dropped for lack of room. */
+    long droppedBytes;
+
     /** The last {@link Relief} that its sender was told of, and the last that a chunk followed. */
     long toldRelief;
 
@@ -111,12 +121,14 @@ public final class Receivers {
       Outgoing outgoing,
       ChannelPace pace,
       Doorstep doorstep,
+      LeadersRoom room,
       long channelBytes) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;
     this.pace = pace;
     this.doorstep = doorstep;
+    this.room = room;
     ackBytes = channelBytes / 16;
     enoughBytes = channelBytes / 2;
     receivers = new ByPartition<>(context.partitions);
@@ -130,6 +142,12 @@ public final class Receivers {
     Receiver receiver = receiver(from);
     if (data.sequence() == receiver.held) {
       var chunk = new Chunk(data.chunk(), ledger.life().start().version());
+      // Letters end rounds, which frees what those hold.
+      boolean fits = chunk.header.isUrgent() || room.mayLetIn(data.chunk().length);
+      receiver.droppedBytes = fits ? 0 : data.chunk().length;
+      if (!fits) {
+        return false;
+      }
       var arrival = new Arrival(receiver, receiver.held++, data.chunk(), chunk);
       receiver.heardMillis = context.clockMillis;
       if (arrival.chunk.header.isDeferred()) {
@@ -156,7 +174,15 @@ public final class Receivers {
     olderArrivals += header.version() < newestVersion ? 1 : 0;
     arrivals.add(arrival);
     arrivalsWithLetters += header.isUrgent() ? 1 : 0;
-    arrivalBytes += arrival.bytes.length;
+    count(arrival, arrival.bytes.length);
+  }
+
+  private void count(Arrival arrival, long bytes) {
+    arrivalBytes += bytes;
+    if (!arrival.chunk.header.isDeferred()) {
+      promptBytes += bytes;
+      room.noteArriving(promptBytes);
+    }
   }
 
   private void rest(Arrival arrival) {
@@ -260,7 +286,7 @@ public final class Receivers {
   private Arrival dequeued(Arrival arrival) {
     arrivalsWithLetters -= arrival.chunk.header.isUrgent() ? 1 : 0;
     olderArrivals -= arrival.chunk.header.version() < newestVersion ? 1 : 0;
-    arrivalBytes -= arrival.bytes.length;
+    count(arrival, -arrival.bytes.length);
     return arrival;
   }
 
@@ -441,8 +467,9 @@ public final class Receivers {
     if (resend || pressure == Pressure.NONE) {
       receiver.toldRelief = relief.count();
     }
+    boolean asksAgain = resend && room.mayLetIn(receiver.droppedBytes);
     outgoing.send(
-        receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend, pressure));
+        receiver.from, new Message.Ack(receiver.accepted, receiver.held, asksAgain, pressure));
   }
 
   private Receiver receiver(int partition) {

@@ -118,7 +118,7 @@ public final class Engine {
     blocked = crowds.blocked;
     dozers = new UnindexedWaiters(context, agenda, blocked, memory, post);
     handovers = new Handovers(context, locks, schema.inRuns(), this::addAgain);
-    reservations = new Reservations(context, schema, locks, post);
+    reservations = new Reservations(context, schema, locks, post, room);
     tally = new RuleCounters(context.store, schema, new Emissions(schema));
     matcher =
         new Matcher(
@@ -325,7 +325,7 @@ public final class Engine {
     intake.addOpen();
     runner.storeDecodedRows();
     switch (letter) {
-      case Letter.Reserve reserve -> reservations.reserve(from, reserve.round(), reserve.keys());
+      case Letter.Reserve reserve -> reservations.reserve(from, reserve);
       case Letter.Try attempt -> reservations.reserveFree(from, attempt.round(), attempt.keys());
       case Letter.Grant grant -> rounds.granted(from, grant);
       case Letter.Release release -> {
@@ -476,6 +476,9 @@ public final class Engine {
     intake.addOpen();
     runner.storeDecodedRows();
     rounds.callOffOverdue();
+    if (!owesMerges()) {
+      reservations.grantPutOff();
+    }
     startRounds();
     while (!owesMerges() && locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
@@ -582,9 +585,9 @@ public final class Engine {
     return agenda.nextTimerMillis();
   }
 
-  /** When a batch is due to start or call off a round. */
+  /** When a batch is due to start or call off a round, or to lend to one. */
   public long nextRoundMillis() {
-    return rounds.nextBatchMillis();
+    return Math.min(rounds.nextBatchMillis(), reservations.nextBatchMillis());
   }
 
   public long backlog() {

@@ -5,6 +5,7 @@ import blackboard.core.log.Storage;
 import blackboard.core.mesh.Detours;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
+import blackboard.wire.memory.Account;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  * What all of a node's replicas share.
  *
  * @param waitingBytes the calls and posts that no machine has taken yet
+ * @param unsentBytes the leaders' posts and answers that wait for commits
  */
 record Facilities(
     int node,
@@ -27,7 +29,9 @@ record Facilities(
     Detours detours,
     LeaderRouter router,
     Checkup checkup,
+    Account memory,
     AtomicLong waitingBytes,
+    AtomicLong unsentBytes,
     Retention.Budget retained,
     ImageQueue images,
     Successions successions,

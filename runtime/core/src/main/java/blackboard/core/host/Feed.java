@@ -8,6 +8,7 @@ import blackboard.core.machine.Machine;
 import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Raft;
+import blackboard.wire.memory.Account;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class Feed {
   private static final int FAR_BEHIND_ENTRIES = 512;
   private static final int FORGET_EVERY_ENTRIES = 16;
 
+  /** For so long after it opens, a replica without a leader expects to find one. */
+  private static final long YOUNG_NANOS = 3_000_000_000L;
+
   /** The machine's committed state as of an entry. */
   record Frozen(long index, long term, Members members, Image image) {}
 
@@ -31,7 +35,10 @@ final class Feed {
   private final StoredLog log;
   private final Machine machine;
   private final Actor actor;
+  private final Account memory;
+  private final long startNanos;
   private final long lastIndexAtStart;
+  private long unreplayedBytes;
   private @Nullable Runnable whenLoaded;
   private long index;
   private long restoredIndex;
@@ -47,6 +54,11 @@ final class Feed {
     this.machine = machine;
     this.actor = actor;
     lastIndexAtStart = log.lastIndex();
+    memory = shared.memory();
+    startNanos = loop.nanos();
+    for (long each = log.checkpointIndex() + 1; each <= lastIndexAtStart; each++) {
+      unreplayedBytes += log.log().size(each);
+    }
     whenLoaded = shared.checkup().beginLoading();
   }
 
@@ -62,6 +74,34 @@ final class Feed {
 
   boolean isRestoring() {
     return restoresUnderWay > 0;
+  }
+
+  boolean isYoung() {
+    return loop.nanos() - startNanos < YOUNG_NANOS;
+  }
+
+  /** The size of the entries that the log had at the start, until all have been applied. */
+  long unreplayedBytes() {
+    return unreplayedBytes;
+  }
+
+  /** Ends what was set aside for entries, once the machine has taken all that it has been given. */
+  void giveBackOnceApplied(long bytes) {
+    if (bytes > 0) {
+      actor.add(
+          new Actor.Job() {
+            @Override
+            public boolean run() {
+              memory.expectTuples(-bytes);
+              return true;
+            }
+
+            @Override
+            public void discard() {
+              var _ = run();
+            }
+          });
+    }
   }
 
   /** A leading machine already has the effect of its own entries. */
@@ -89,6 +129,7 @@ final class Feed {
         && replica.raft.leader() != 0
         && index >= Math.max(commitIndex, Math.max(1, lastIndexAtStart))) {
       actor.then(whenLoaded);
+      actor.then(() -> unreplayedBytes = 0);
       whenLoaded = null;
     }
   }

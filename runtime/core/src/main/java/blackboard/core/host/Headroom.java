@@ -16,7 +16,7 @@ final class Headroom {
   static final long LITTLE_BYTES = 256 << 10;
 
   /** This leaves time to abstain and to withdraw, and ends before the leader gives up. */
-  private static final int MOST_IGNORED_PROBES =
+  static final int MOST_IGNORED_PROBES =
       HostTimings.SILENT_FOLLOWER_MILLIS / HostTimings.LEADER_TICK_MILLIS * 3 / 4;
 
   private enum State {
@@ -30,6 +30,9 @@ final class Headroom {
 
   /** Whether the whole node was outgrown while it was away, which no leader's word will show. */
   private boolean distrustsLog;
+
+  /** Whether a leader's word has come while the node could not judge it. */
+  private boolean isUndecided;
 
   // The leader's state that this replica is on its way to.
   private long comingIndex;
@@ -45,6 +48,25 @@ final class Headroom {
 
   boolean wantsImage() {
     return state == State.WANTS_IMAGE;
+  }
+
+  boolean isUndecided() {
+    return isUndecided;
+  }
+
+  /** Whether it does not catch up by the log for now. */
+  boolean waits() {
+    return isUndecided || state != State.FITS;
+  }
+
+  /** It ignores what would make it catch up, until {@link #resume}. */
+  void putOff() {
+    isUndecided = true;
+  }
+
+  /** The leader repeats its word before each attempt. */
+  void resume() {
+    isUndecided = false;
   }
 
   /** What it will hold once it has applied more than this index. */
@@ -74,11 +96,13 @@ final class Headroom {
    */
   boolean admits(Message message, long lastIndex, boolean diskIsFull, BooleanSupplier isSpare) {
     if (!(message instanceof Append append)) {
-      return !(message instanceof ImageOffer && isOutgrown());
+      return !(message instanceof ImageOffer && (isOutgrown() || isUndecided));
     }
     boolean isBehind = append.commitIndex() > lastIndex;
-    if (state == State.FITS) {
-      boolean wouldCatchUp = isBehind || append.previousIndex() > lastIndex;
+    boolean wouldCatchUp = isBehind || append.previousIndex() > lastIndex;
+    if (isUndecided && wouldCatchUp) {
+      return false;
+    } else if (state == State.FITS) {
       return !(wouldCatchUp && diskIsFull) || isNeeded(append, isSpare);
     } else if (isBehind) {
       return wantsImage() && append.previousIndex() == 0 && append.entries().isEmpty();

@@ -18,6 +18,9 @@ final class NodeRoom {
    */
   private static final int STORED_TIMES_LOGGED = 8;
 
+  /** The same at the very most. */
+  private static final int MOST_TIMES_FILED = 16;
+
   private static final double LARGER = 1.25;
 
   private final Account memory;
@@ -27,7 +30,12 @@ final class NodeRoom {
   private long reviewedFreeBytes;
   private boolean isSummed;
   private long expectedBytes;
+
+  /** What tuples take beside the committed rows: their tasks, and what leaders have added. */
+  private long besideRowsBytes;
+
   private long unweighedBytes;
+  private long unweighedFileBytes;
 
   /** The list is the host's own, and changes as replicas open and close. */
   NodeRoom(Account memory, Storage storage, PartnerSizes partners, List<Replica> replicas) {
@@ -46,6 +54,7 @@ final class NodeRoom {
     long freeBytes = memory.freeTupleBytes();
     if (Math.abs(freeBytes - reviewedFreeBytes) >= slackBytes()) {
       reviewedFreeBytes = freeBytes;
+      forgetSum();
       replicas.forEach(Replica::reviewRoom);
     }
   }
@@ -57,15 +66,30 @@ final class NodeRoom {
 
   /** A replica may have what the others' rows leave of the whole account, once they catch up. */
   void weigh(Replica one, int leader, PeerMessage.Holds holds) {
-    expectedBytes = expectedBytes() - one.countedBytes();
-    // The bookkeeping of all replicas goes on growing a little after they have been weighed.
-    long limitBytes = memory.limitBytes() / 64 * 63;
+    long othersBytes = expectedBytes() - one.countedBytes();
+    long limitBytes = memory.lastLineBytes();
     if (storage.full().isPresent()) {
       // A node that spent its last bytes on a hopeless attempt could not even vote.
       limitBytes = Math.min(limitBytes, memory.heldBytes(Use.TUPLES) + storage.freeBytes() / 2);
     }
-    one.weigh(leader, holds, limitBytes - expectedBytes - unweighedBytes + one.unweighedBytes());
-    expectedBytes += one.countExpectedBytes();
+    long roomBytes = limitBytes - othersBytes - besideRowsBytes - unweighedBytes + one.unweighedBytes();
+    // A file says little of what its rows will take, so a close call waits until all have loaded.
+    long loadingBytes = Math.max(0, unweighedFileBytes - one.unweighedFileBytes());
+    boolean isClose =
+        holds.sizeBytes() <= roomBytes
+            && holds.sizeBytes() > roomBytes - MOST_TIMES_FILED * loadingBytes;
+    if (isClose || (one.isUndecided() && isLoading())) {
+      one.putOffWeighing(holds);
+    } else {
+      one.weigh(leader, holds, roomBytes);
+    }
+    expectedBytes = othersBytes + one.countExpectedBytes();
+  }
+
+  /** Whether some replica is reading a state of unknown size from this node's disk. */
+  boolean isLoading() {
+    var _ = expectedBytes();
+    return unweighedFileBytes > 0;
   }
 
   /**
@@ -100,6 +124,12 @@ final class NodeRoom {
     if (!isSummed) {
       isSummed = true;
       expectedBytes = replicas.stream().mapToLong(Replica::countExpectedBytes).sum();
+      // A state that is being restored is charged before it counts as stored.
+      if (replicas.stream().noneMatch(Replica::isRestoring)) {
+        long storedBytes = replicas.stream().mapToLong(Replica::storedBytes).sum();
+        besideRowsBytes = Math.max(0, memory.heldBytes(Use.TUPLES) - storedBytes);
+      }
+      unweighedFileBytes = replicas.stream().mapToLong(Replica::unweighedFileBytes).sum();
     }
     return expectedBytes;
   }

@@ -57,6 +57,7 @@ final class Replica implements Environment {
   final Allowances allowances = new Allowances();
   private final Headroom headroom = new Headroom();
   private final UnweighedEntries unweighed;
+  private final UnappliedEntries unapplied;
   private final PeakSizes peaks = new PeakSizes();
   private final Runnable entriesRead = this::flushSoon;
   private final BooleanSupplier isSpare = this::othersAreAMajority;
@@ -86,6 +87,7 @@ final class Replica implements Environment {
     bypasses = new Bypasses(shared);
     group = stored.group();
     unweighed = new UnweighedEntries(shared.room());
+    unapplied = new UnappliedEntries(shared.memory());
     log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(Replica::membersOf).orElse(founders);
     raft = new Raft(self, log, base, limits.windowBytes(), this);
@@ -119,6 +121,7 @@ final class Replica implements Environment {
     actor.close();
     retention.close();
     unweighed.applied(Long.MAX_VALUE);
+    shared.memory().expectTuples(-unapplied.takeUpTo(Long.MAX_VALUE));
   }
 
   /** Whether this replica leads and its machine is taking calls. */
@@ -164,13 +167,43 @@ final class Replica implements Environment {
 
   /** What its rows take, or will once it has caught up. */
   long countExpectedBytes() {
-    long loadingBytes =
-        feed.isRestoring() ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L) : 0;
     countedBytes =
         Math.max(
-            Math.max(owner.storedBytes(group), loadingBytes),
+            Math.max(storedBytes() + unapplied.bytes(), loadingBytes()),
             headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
     return countedBytes;
+  }
+
+  long storedBytes() {
+    return owner.storedBytes(group);
+  }
+
+  boolean isRestoring() {
+    return feed.isRestoring();
+  }
+
+  private long loadingBytes() {
+    return feed.isRestoring() ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L) : 0;
+  }
+
+  /** What it is reading from its own disk, if no leader has said how much memory that will take. */
+  long unweighedFileBytes() {
+    if (headroom.comingBytes(0) > 0) {
+      return 0;
+    }
+    boolean replays = !headroom.waits() && (raft.leader() != 0 || feed.isYoung());
+    return loadingBytes() + (replays ? feed.unreplayedBytes() : 0);
+  }
+
+  /** It cannot tell whether a leader's state fits, until the node's other replicas have loaded. */
+  void putOffWeighing(PeerMessage.Holds holds) {
+    if (holds.index() > log.lastIndex()) {
+      headroom.putOff();
+    }
+  }
+
+  boolean isUndecided() {
+    return headroom.isUndecided();
   }
 
   /** The result of the last count. */
@@ -181,6 +214,9 @@ final class Replica implements Environment {
   /** Decides whether to catch up with a leader's state. */
   void weigh(int leader, PeerMessage.Holds holds, long roomBytes) {
     boolean fits = holds.sizeBytes() <= Math.max(roomBytes, owner.storedBytes(group));
+    if (unapplied.lackRoom()) {
+      headroom.distrustLog();
+    }
     headroom.hear(holds.index(), holds.sizeBytes(), fits, holds.index() > log.lastIndex());
     unweighed.weighed(holds.index(), fits);
     if (headroom.isOutgrown()) {
@@ -208,6 +244,9 @@ final class Replica implements Environment {
   }
 
   void receive(int from, Message message) {
+    if (headroom.isUndecided() && !shared.room().isLoading()) {
+      headroom.resume();
+    }
     if (!headroom.admits(message, log.lastIndex(), shared.storage().full().isPresent(), isSpare)) {
       // A new leader would otherwise find out only once this replica had long been silent.
       if (headroom.wantsImage() && message instanceof Message.Append append && append.probe()) {
@@ -218,7 +257,7 @@ final class Replica implements Environment {
     if (message instanceof Message.Append append
         && !group.equals(Group.CONTROL)
         && append.term() >= raft.term()
-        && !unweighed.admit(from, append, log.lastIndex())) {
+        && !makesRoomFor(from, append)) {
       return;
     }
     ImageSender sender = senders.isEmpty() ? null : senders.get(from);
@@ -243,6 +282,19 @@ final class Replica implements Environment {
       }
       default -> raft.receive(from, message);
     }
+  }
+
+  private boolean makesRoomFor(int leader, Message.Append append) {
+    long lastIndex = log.lastIndex();
+    // An outgrown one has already been judged, and gets only what its leader cannot do without.
+    if (!headroom.waits() && !unapplied.admit(append, lastIndex, isSpare)) {
+      return false;
+    }
+    if (!unweighed.admit(leader, append, lastIndex)) {
+      return false;
+    }
+    unapplied.add(append, lastIndex);
+    return true;
   }
 
   /** A stream cannot go on once any of its messages may have been lost. */
@@ -272,6 +324,7 @@ final class Replica implements Environment {
     retention.update(Math.min(feed.index(), raft.lowestUnsentIndex() - 1), raft.commitIndex());
     peaks.note(feed.index(), owner.storedBytes(group));
     unweighed.applied(feed.index());
+    feed.giveBackOnceApplied(unapplied.takeUpTo(feed.index()));
     gate.review();
     actor.flush();
     report();
@@ -530,6 +583,7 @@ final class Replica implements Environment {
     bypasses.nodes().forEach(node -> send(node, new Message.NotLeading(raft.term())));
     if (tenure != null) {
       release(tenure);
+      tenure.end();
       tenure = null;
       actor.follow();
       gate.deposed();

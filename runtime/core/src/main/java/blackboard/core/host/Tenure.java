@@ -11,14 +11,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One term of a machine's leadership. The machine's thread queues what it wants done; the loop
  * thread appends the proposals and holds everything else until the entries before it commit. When
- * the term ends, whatever is still held is dropped.
+ * the term ends, whatever is still held is dropped. Until then it counts in the node's memory.
  */
 final class Tenure implements Leadership {
   private static final int AHEAD_WINDOWS = 4;
+
+  /** What a held post or answer takes beside its body. */
+  private static final int HELD_BYTES = 128;
 
   private sealed interface Wish {}
 
@@ -26,11 +30,11 @@ final class Tenure implements Leadership {
 
   private record Now(Runnable effect) implements Wish {}
 
-  private record AfterCommit(Runnable effect) implements Wish {}
+  private record AfterCommit(Runnable effect, long bytes) implements Wish {}
 
   private record Confirmed(Runnable effect) implements Wish {}
 
-  private record Held(long index, long round, Runnable effect) {}
+  private record Held(long index, long round, Runnable effect, long bytes) {}
 
   private final Loop loop;
   private final Limits limits;
@@ -38,6 +42,7 @@ final class Tenure implements Leadership {
   private final Replica replica;
   private final long term;
   private final Runnable flushReplica;
+  private final AtomicLong nodesUnsentBytes;
   private volatile Optional<String> followerFull = Optional.empty();
   private volatile Allowance followersAllow = Allowance.UNLIMITED;
   private volatile long majorityQuotaBytes;
@@ -46,9 +51,13 @@ final class Tenure implements Leadership {
   private final List<Wish> gathered = new ArrayList<>();
   private final ArrayDeque<Integer> uncommittedSizes = new ArrayDeque<>();
   private long uncommittedBytes;
+  private long gatheredBytes;
 
-  // The lock guards this.
+  // The lock guards these.
   private List<Wish> handed = new ArrayList<>();
+  private long unsentBytes;
+  private boolean restsUntilSent;
+  private boolean hasEnded;
 
   // Only the loop thread uses these.
   private final ArrayDeque<Long> proposals = new ArrayDeque<>();
@@ -63,6 +72,7 @@ final class Tenure implements Leadership {
     this.replica = replica;
     this.term = term;
     flushReplica = replica::flushSoon;
+    nodesUnsentBytes = shared.unsentBytes();
   }
 
   @Override
@@ -109,7 +119,7 @@ final class Tenure implements Leadership {
 
   @Override
   public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {
-    gathered.add(new AfterCommit(() -> router.send(replica.group, to, body, lingerMillis)));
+    afterCommit(() -> router.send(replica.group, to, body, lingerMillis), body.length);
   }
 
   @Override
@@ -119,7 +129,7 @@ final class Tenure implements Leadership {
 
   @Override
   public void answerAfterCommit(Caller caller, byte[] body) {
-    gathered.add(new AfterCommit(() -> answer(caller, body)));
+    afterCommit(() -> answer(caller, body), body.length);
   }
 
   @Override
@@ -129,7 +139,12 @@ final class Tenure implements Leadership {
 
   @Override
   public void redirectCalls() {
-    gathered.add(new AfterCommit(replica.gate::deposed));
+    afterCommit(replica.gate::deposed, 0);
+  }
+
+  private void afterCommit(Runnable effect, long bodyBytes) {
+    gathered.add(new AfterCommit(effect, bodyBytes + HELD_BYTES));
+    gatheredBytes += bodyBytes + HELD_BYTES;
   }
 
   @Override
@@ -146,7 +161,9 @@ final class Tenure implements Leadership {
     synchronized (this) {
       first = handed.isEmpty();
       handed.addAll(gathered);
+      addUnsent(gatheredBytes);
     }
+    gatheredBytes = 0;
     gathered.clear();
     if (first && idle) {
       loop.network().executeOrStandIn(flushReplica);
@@ -159,8 +176,39 @@ final class Tenure implements Leadership {
     uncommittedBytes -= uncommittedSizes.removeFirst();
   }
 
+  /** While all leaders together hold much, each waits until its own posts have left. */
   boolean isFarAhead() {
-    return uncommittedBytes > (long) AHEAD_WINDOWS * limits.windowBytes();
+    if (uncommittedBytes > (long) AHEAD_WINDOWS * limits.windowBytes()) {
+      return true;
+    }
+    if (nodesUnsentBytes.get() <= limits.queueBytes()) {
+      return false;
+    }
+    synchronized (this) {
+      restsUntilSent = unsentBytes > 0;
+      return restsUntilSent;
+    }
+  }
+
+  private synchronized void addUnsent(long bytes) {
+    if (bytes != 0 && !hasEnded) {
+      unsentBytes += bytes;
+      nodesUnsentBytes.addAndGet(bytes);
+    }
+  }
+
+  /** Returns whether the machine is to be woken. */
+  private synchronized boolean sent(long bytes) {
+    addUnsent(-bytes);
+    boolean wakes = restsUntilSent && unsentBytes == 0;
+    restsUntilSent &= !wakes;
+    return wakes;
+  }
+
+  /** Gives back what is still held, though the machine may yet add to it. */
+  synchronized void end() {
+    addUnsent(-unsentBytes);
+    hasEnded = true;
   }
 
   /** On the loop thread, carries out or holds what the machine has asked for. */
@@ -180,10 +228,10 @@ final class Tenure implements Leadership {
           proposals.add(lastProposedIndex);
         }
         case Now(Runnable effect) -> effect.run();
-        case AfterCommit(Runnable effect) ->
-            awaitingCommit.add(new Held(lastProposedIndex, 0, effect));
+        case AfterCommit(Runnable effect, long bytes) ->
+            awaitingCommit.add(new Held(lastProposedIndex, 0, effect, bytes));
         case Confirmed(Runnable effect) ->
-            awaitingRound.add(new Held(lastProposedIndex, raft.requestRound(), effect));
+            awaitingRound.add(new Held(lastProposedIndex, raft.requestRound(), effect, 0));
       }
     }
   }
@@ -192,8 +240,12 @@ final class Tenure implements Leadership {
    * On the loop thread, lets go of all that may now leave. Returns how many proposals committed.
    */
   int release(long commitIndex, long confirmedRound) {
-    release(awaitingCommit, commitIndex, confirmedRound);
-    release(awaitingRound, commitIndex, confirmedRound);
+    long bytes =
+        release(awaitingCommit, commitIndex, confirmedRound)
+            + release(awaitingRound, commitIndex, confirmedRound);
+    if (bytes > 0 && sent(bytes)) {
+      replica.actor.wake();
+    }
     int count = 0;
     while (!proposals.isEmpty() && proposals.getFirst() <= commitIndex) {
       proposals.removeFirst();
@@ -202,12 +254,15 @@ final class Tenure implements Leadership {
     return count;
   }
 
-  private static void release(ArrayDeque<Held> held, long commitIndex, long confirmedRound) {
+  private static long release(ArrayDeque<Held> held, long commitIndex, long confirmedRound) {
+    long bytes = 0;
     while (!held.isEmpty()
         && held.getFirst().index() <= commitIndex
         && held.getFirst().round() <= confirmedRound) {
+      bytes += held.getFirst().bytes();
       held.removeFirst().effect().run();
     }
+    return bytes;
   }
 
   private static void answer(Caller caller, byte[] body) {

@@ -82,7 +82,7 @@ final class LeaderParts {
     long channelBytes = surroundings.limits().channelBytes();
     pace = new ChannelPace(surroundings.limits().unpacedChannels());
     admission = new RunAdmission(context, ledger);
-    receivers = new Receivers(context, ledger, outgoing, pace, admission, channelBytes);
+    receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
     calls =
         new Calls(

@@ -314,6 +314,7 @@ public final class Partition implements Machine {
     lastFigures.clear();
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     footprint.setSearches(0);
+    footprint.setArriving(0);
     subscriptions.clear();
   }
 

@@ -16,12 +16,15 @@ public final class Account {
   /** One space may hold this many times the room that is still free for tuples. */
   public static final int QUOTA_TIMES_FREE = 8;
 
+  private static final long FEW_BYTES = 2 << 10;
+
   private final long limitBytes;
   private final Map<Use, AtomicLong> held = new EnumMap<>(Use.class);
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong forReaders = new AtomicLong();
   private final AtomicLong unbuilt = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
+  private final AtomicLong expected = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
   private long partitionBytes;
@@ -94,6 +97,26 @@ public final class Account {
   /** The most that tuples may then take in an account with this limit. */
   public static long withReserve(long limitBytes) {
     return limitBytes - limitBytes / 32;
+  }
+
+  /** Notes a change in the bytes that were accepted from other nodes, and are yet to be stored. */
+  public void expectTuples(long bytes) {
+    expected.addAndGet(bytes);
+  }
+
+  /**
+   * Whether so many more of those may be accepted. This is the last line, behind all that senders
+   * are told of the room. A few bytes always may, since they may be what frees some.
+   */
+  public boolean mayExpectTuples(long bytes) {
+    // Stored rows take more, but a follower that is only slow must reach its allowance.
+    long storedBytes = expected.get() / 8 * 9;
+    return bytes <= FEW_BYTES || heldBytes(Use.TUPLES) + storedBytes + bytes <= lastLineBytes();
+  }
+
+  /** The bookkeeping of all replicas may still grow a little past this. */
+  public long lastLineBytes() {
+    return limitBytes / 64 * 63;
   }
 
   /** Notes a change in the {@link PartitionCosts}. They take their room from tuples. */

@@ -192,7 +192,8 @@ public final class TaskTurns {
         task.isPatient = true;
         agenda.add(task);
       } else if (round.lacksRowsOf(task) && round.tasks.size() > 1) {
-        task.needsOwnRound = true;
+        // The others' next rounds follow what this one was lent, or what the first is lent alone.
+        task.needsOwnRound = task == round.tasks.getFirst();
         agenda.add(task);
       } else if (!attempt(task, round)) {
         agenda.add(task);

@@ -41,6 +41,7 @@ final class Lending {
   private final Delta grant = new Delta(out);
   private final List<Spot> withheld;
   private final Map<Spot, Part> parts = new LinkedHashMap<>();
+  private final long mostBytes;
   private long partsBytes;
 
   private interface Enough {
@@ -60,7 +61,8 @@ final class Lending {
   }
 
   /** {@code held} are the keys that are withheld in any case. */
-  Lending(Store store, Schema schema, List<Spot> held) {
+  Lending(Store store, Schema schema, List<Spot> held, long mostBytes) {
+    this.mostBytes = Math.min(mostBytes, Letter.Grant.MAX_BYTES);
     this.store = store;
     this.schema = schema;
     withheld = new ArrayList<>(held);
@@ -213,7 +215,7 @@ final class Lending {
   }
 
   private long roomBytes() {
-    return Letter.Grant.MAX_BYTES - out.size() - partsBytes;
+    return mostBytes - out.size() - partsBytes;
   }
 
   static long sizeOf(Row row) {

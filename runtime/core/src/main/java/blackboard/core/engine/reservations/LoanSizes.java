@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Foresees how much a round will be lent, from what its rules' last rounds got. An owner cannot
- * refuse a grant, and stores and logs it, so a borrower must not ask for too much at once.
+ * Foresees how much a round will be lent, from what its rules' last rounds got. An owner stores
+ * and logs its grant, and withholds what it has no room for, which wastes most of that round.
  */
 final class LoanSizes {
   /** Before any round, a key is taken to be as large as a partition, within these bounds. */
@@ -61,8 +61,11 @@ final class LoanSizes {
     var byType = new HashMap<Integer, Sample>();
     for (Loan loan : round.loans) {
       if (loan.partition != home) {
-        loan.most.forEach((spot, most) ->
-            measure(loan, spot, most, byType.computeIfAbsent(spot.type(), _ -> new Sample())));
+        loan.most.forEach((spot, most) -> {
+          if (!round.withheld.contains(spot)) {
+            measure(loan, spot, most, byType.computeIfAbsent(spot.type(), _ -> new Sample()));
+          }
+        });
       }
     }
     while (largeKeys.size() > MOST_LARGE_KEYS) {

@@ -1,6 +1,7 @@
 package blackboard.core.engine.reservations;
 
 import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.GrowthAllowance;
 import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Letter.Wanted;
 import blackboard.core.engine.tuples.Post;
@@ -10,9 +11,11 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,13 +23,29 @@ import java.util.Objects;
 /**
  * The owner's side of tasks that run elsewhere: it lends keys to other partitions' rounds, and
  * tells them when a key that they wait on changes. Both are stored, so they outlive any leader.
+ *
+ * <p>A grant stays in the outbox until it is acknowledged, so it must fit the partition's room. A
+ * round that can ask again gets the keys that fit. One task's round waits instead, though never for
+ * a release, so no wait for room is part of a cycle.
  */
 public final class Reservations {
   /** A stored reservation. Its number gives the order of the lines. */
-  record Stored(long number, List<Wanted> keys) {}
+  record Stored(long number, List<Wanted> keys, @Since(7) boolean isDivisible) {}
 
   private record Name(long partition, long round) {}
 
+  private record PutOff(List<Wanted> keys, long bytes, long sinceMillis) {}
+
+  /** A lent row is copied several times on its way, and other leaders lend too. */
+  private static final int GRANTS_PER_FREE = 4;
+
+  /** So much is always lent, since its task may be what frees room. */
+  private static final long LITTLE_BYTES = 4 << 10;
+
+  /** By then earlier grants are gone, and one that still does not fit takes all that is left. */
+  private static final long PATIENCE_MILLIS = 1500;
+
+  private static final long RETRY_MILLIS = 10;
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Letter.Spans> STORED_SPANS = Codec.of(Letter.Spans.class);
   private static final Codec<Letter.Pages> STORED_PAGES = Codec.of(Letter.Pages.class);
@@ -47,8 +66,11 @@ public final class Reservations {
   private final Locks locks;
   private final Post post;
   private final Map<Name, Locks.Claim> claims = new HashMap<>();
+  private final GrowthAllowance room;
+  private final Map<Name, PutOff> putOff = new LinkedHashMap<>();
 
-  public Reservations(Context context, Schema schema, Locks locks, Post post) {
+  public Reservations(Context context, Schema schema, Locks locks, Post post, GrowthAllowance room) {
+    this.room = room;
     this.schema = schema;
     this.context = context;
     this.store = context.store;
@@ -63,16 +85,16 @@ public final class Reservations {
                     Map.entry(new Name(row.high(), row.row()), STORED.decode(row.bytes()))));
     rows.sort(Comparator.comparingLong(row -> row.getValue().number()));
     for (var row : rows) {
-      queue(row.getKey(), row.getValue().keys());
+      queue(row.getKey(), row.getValue());
       // Nobody knows any longer whether these changed since they were lent.
       row.getValue().keys().forEach(wanted -> locks.touch(wanted.spot()));
     }
   }
 
-  public void reserve(int from, long round, List<Wanted> keys) {
-    byte[] stored = STORED.encode(new Stored(context.newNumber(), keys));
-    store.put(Trees.RESERVATIONS, from, KEYS, round, stored);
-    queue(new Name(from, round), keys);
+  public void reserve(int from, Letter.Reserve asked) {
+    var stored = new Stored(context.newNumber(), asked.keys(), asked.isDivisible());
+    store.put(Trees.RESERVATIONS, from, KEYS, asked.round(), STORED.encode(stored));
+    queue(new Name(from, asked.round()), stored);
   }
 
   /** Grants at once those of the keys that are free. */
@@ -86,8 +108,9 @@ public final class Reservations {
         free.add(wanted);
       }
     }
-    reserve(from, round, free);
-    grant(new Name(from, round), free, held);
+    reserve(from, new Letter.Reserve(round, free));
+    var name = new Name(from, round);
+    send(name, pick(name, free, held, fittingBytes()));
   }
 
   public void widen(int from, Letter.Spans spans) {
@@ -150,12 +173,13 @@ public final class Reservations {
     return (long) type << Integer.SIZE | partition;
   }
 
-  private void queue(Name name, List<Wanted> keys) {
-    List<Spot> spots = keys.stream().map(Wanted::spot).toList();
-    claims.put(name, locks.claim(spots, () -> grant(name, keys, List.of())));
+  private void queue(Name name, Stored asked) {
+    List<Spot> spots = asked.keys.stream().map(Wanted::spot).toList();
+    claims.put(name, locks.claim(spots, () -> grant(name, asked)));
   }
 
   private void free(Name name) {
+    putOff.remove(name);
     locks.release(Objects.requireNonNull(claims.remove(name), "a release of nothing"));
     remove(store, name.partition(), name.round());
   }
@@ -167,20 +191,56 @@ public final class Reservations {
     store.remove(Trees.RESERVATIONS, partition, PAGES, round);
   }
 
-  private void grant(Name name, List<Wanted> keys, List<Spot> held) {
+  private void grant(Name name, Stored asked) {
     if (store.contains(Trees.RESERVATIONS, name.partition(), GRANTED, name.round())) {
       return;
     }
-    store.put(Trees.RESERVATIONS, name.partition(), GRANTED, name.round(), NOTHING);
+    long fittingBytes = fittingBytes();
+    Letter.Grant grant =
+        pick(name, asked.keys, List.of(), asked.isDivisible ? fittingBytes : Long.MAX_VALUE);
+    if (asked.isDivisible || grant.rows().length <= fittingBytes) {
+      send(name, grant);
+    } else {
+      putOff.put(name, new PutOff(asked.keys, grant.rows().length, context.clockMillis));
+    }
+  }
+
+  /** Makes the grants that have room by now. */
+  public void grantPutOff() {
+    for (var each = putOff.entrySet().iterator(); each.hasNext(); ) {
+      var next = each.next();
+      PutOff it = next.getValue();
+      boolean isOverdue = context.clockMillis - it.sinceMillis >= PATIENCE_MILLIS;
+      if (it.bytes <= fittingBytes() || (isOverdue && room.freeBytesToLimit() > 0)) {
+        send(next.getKey(), pick(next.getKey(), it.keys, List.of(), Long.MAX_VALUE));
+        each.remove();
+      }
+    }
+  }
+
+  /** Room comes free without a word. */
+  public long nextBatchMillis() {
+    return putOff.isEmpty() ? Long.MAX_VALUE : context.clockMillis + RETRY_MILLIS;
+  }
+
+  private long fittingBytes() {
+    return Math.max(LITTLE_BYTES, room.freeBytesToLimit() / GRANTS_PER_FREE);
+  }
+
+  private Letter.Grant pick(Name name, List<Wanted> keys, List<Spot> held, long mostBytes) {
     byte[] spans = store.get(Trees.RESERVATIONS, name.partition(), SPANS, name.round());
     byte[] pages = store.get(Trees.RESERVATIONS, name.partition(), PAGES, name.round());
-    Letter.Grant grant =
-        new Lending(store, schema, held)
-            .grant(
-                name.round(),
-                keys,
-                spans == null ? List.of() : STORED_SPANS.decode(spans).spans(),
-                pages == null ? List.of() : STORED_PAGES.decode(pages).pages());
+    return new Lending(store, schema, held, mostBytes)
+        .grant(
+            name.round(),
+            keys,
+            spans == null ? List.of() : STORED_SPANS.decode(spans).spans(),
+            pages == null ? List.of() : STORED_PAGES.decode(pages).pages());
+  }
+
+  private void send(Name name, Letter.Grant grant) {
+    store.put(Trees.RESERVATIONS, name.partition(), GRANTED, name.round(), NOTHING);
+    room.charge(grant.rows().length);
     post.send((int) name.partition(), grant);
   }
 }

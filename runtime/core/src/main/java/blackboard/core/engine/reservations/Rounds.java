@@ -11,6 +11,7 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
+import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Input;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -222,12 +223,16 @@ public final class Rounds {
             loan.partition,
             tries
                 ? new Letter.Try(round.number, loan.wanted())
-                : new Letter.Reserve(round.number, loan.wanted()));
+                : new Letter.Reserve(round.number, loan.wanted(), isDivisible(round)));
       }
       if (!tries) {
         return;
       }
     }
+  }
+
+  private boolean isDivisible(Round round) {
+    return round.tasks.size() > 1 && context.level().has(FormatChange.DIVISIBLE_LOANS);
   }
 
   private void claimHere(Round round, Loan loan, boolean tries) {

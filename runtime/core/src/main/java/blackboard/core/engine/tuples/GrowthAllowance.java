@@ -13,6 +13,11 @@ public interface GrowthAllowance {
     return freeBytes();
   }
 
+  /** What it may take for a moment, before some replica's node is at its limit. */
+  default long freeBytesToLimit() {
+    return Long.MAX_VALUE;
+  }
+
   /** What this node has left for making the tasks of stored triggers: no end, if reserved. */
   long freeBytesForTasks();
 

@@ -7,8 +7,16 @@ import java.util.List;
 
 /** What engines tell each other over the channels, besides tuples: exactly once, and in order. */
 public sealed interface Letter {
-  /** Asks for keys. The answer is a {@link Grant}, once all earlier holders have released them. */
-  record Reserve(long round, List<Wanted> keys) implements Letter {}
+  /**
+   * Asks for keys. The answer is a {@link Grant}, once all earlier holders have released them.
+   *
+   * @param isDivisible whether the round has several tasks, which can ask again in smaller ones
+   */
+  record Reserve(long round, List<Wanted> keys, @Since(7) boolean isDivisible) implements Letter {
+    public Reserve(long round, List<Wanted> keys) {
+      this(round, keys, false);
+    }
+  }
 
   /** A key, and how many of its tuples the round can use. */
   record Wanted(Spot spot, int most) {

@@ -1,0 +1,84 @@
+package blackboard.core.host;
+
+import blackboard.core.raft.Message.Append;
+import blackboard.wire.memory.Account;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Sets room aside for the entries that a follower saves, since it must then apply them. Leaders
+ * each count on all of a node's free room, and hear too late that others have used it.
+ */
+final class UnappliedEntries {
+  private record Saved(long lastIndex, long bytes) {}
+
+  private final Account memory;
+  private final ArrayDeque<Saved> saved = new ArrayDeque<>();
+
+  /** The size of the last append that had no room, until there is some. */
+  private long refusedBytes;
+
+  /** The probes since then from a leader that has committed nothing without this replica. */
+  private int barrenProbes;
+
+  UnappliedEntries(Account memory) {
+    this.memory = memory;
+  }
+
+  /**
+   * Whether to heed an append. Once one had no room, none is heeded until that one would have,
+   * unless the group cannot commit without this replica.
+   *
+   * @param isSpare whether the other voters that it can reach are a majority
+   */
+  boolean admit(Append append, long ownLastIndex, BooleanSupplier isSpare) {
+    long wanted = Math.max(bytesOf(append, ownLastIndex), refusedBytes);
+    if (memory.mayExpectTuples(wanted)) {
+      refusedBytes = 0;
+      barrenProbes = 0;
+      return true;
+    }
+    refusedBytes = wanted;
+    if (append.commitIndex() > ownLastIndex) {
+      barrenProbes = 0;
+    } else if (append.probe()) {
+      barrenProbes++;
+    }
+    return barrenProbes > Headroom.MOST_IGNORED_PROBES || !isSpare.getAsBoolean();
+  }
+
+  long bytes() {
+    return saved.stream().mapToLong(Saved::bytes).sum();
+  }
+
+  boolean lackRoom() {
+    return refusedBytes > 0;
+  }
+
+  /** For an append that is about to be saved. */
+  void add(Append append, long ownLastIndex) {
+    long bytes = bytesOf(append, ownLastIndex);
+    if (bytes > 0) {
+      saved.add(new Saved(append.previousIndex() + append.entries().size(), bytes));
+      memory.expectTuples(bytes);
+    }
+  }
+
+  private static long bytesOf(Append append, long ownLastIndex) {
+    long bytes = 0;
+    long known = ownLastIndex - append.previousIndex();
+    for (long i = known; known >= 0 && i < append.entries().size(); i++) {
+      bytes += append.entries().get((int) i).body().length;
+    }
+    return bytes;
+  }
+
+  /** Returns the bytes of the entries up to this one, which the caller is to give back. */
+  long takeUpTo(long index) {
+    long bytes = 0;
+    while (!saved.isEmpty() && saved.element().lastIndex <= index) {
+      bytes += saved.remove().bytes;
+    }
+    return bytes;
+  }
+}
