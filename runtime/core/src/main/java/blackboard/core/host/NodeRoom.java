@@ -72,7 +72,8 @@ final class NodeRoom {
       // A node that spent its last bytes on a hopeless attempt could not even vote.
       limitBytes = Math.min(limitBytes, memory.heldBytes(Use.TUPLES) + storage.freeBytes() / 2);
     }
-    long roomBytes = limitBytes - othersBytes - besideRowsBytes - unweighedBytes + one.unweighedBytes();
+    long roomBytes =
+        limitBytes - othersBytes - besideRowsBytes - unweighedBytes + one.unweighedBytes();
     // A file says little of what its rows will take, so a close call waits until all have loaded.
     long loadingBytes = Math.max(0, unweighedFileBytes - one.unweighedFileBytes());
     boolean isClose =

@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Foresees how much a round will be lent, from what its rules' last rounds got. An owner stores
- * and logs its grant, and withholds what it has no room for, which wastes most of that round.
+ * Foresees how much a round will be lent, from what its rules' last rounds got. An owner stores and
+ * logs its grant, and withholds what it has no room for, which wastes most of that round.
  */
 final class LoanSizes {
   /** Before any round, a key is taken to be as large as a partition, within these bounds. */

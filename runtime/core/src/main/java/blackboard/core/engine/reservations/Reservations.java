@@ -69,7 +69,8 @@ public final class Reservations {
   private final GrowthAllowance room;
   private final Map<Name, PutOff> putOff = new LinkedHashMap<>();
 
-  public Reservations(Context context, Schema schema, Locks locks, Post post, GrowthAllowance room) {
+  public Reservations(
+      Context context, Schema schema, Locks locks, Post post, GrowthAllowance room) {
     this.room = room;
     this.schema = schema;
     this.context = context;
