@@ -94,13 +94,13 @@ final class TileMap {
     }
   }
 
-  /** A lane behind a private drive, to which no car has a way. */
+  /** A lane behind a closed drive, to which no car has a way. */
   private void addScrap(int point) {
     long[] lane = new long[3 + dice.below(6)];
     for (int i = 0; i < lane.length; i++) {
       lane[i] = addNode(block.x()[point] + 200 + 50 * i, block.y()[point] + 300 + dice.below(60));
     }
-    addWay(new long[] {firstId + point, lane[0]}, List.of("highway=service", "access=private"));
+    addWay(new long[] {firstId + point, lane[0]}, List.of("highway=service", "access=no"));
     addWay(lane, List.of("highway=service"));
   }
 

@@ -24,7 +24,7 @@ class CountryMapTest {
   }
 
   @Test
-  void aMapHasItsSizeAndZonesAndScrapsAndLosesOnlyItsPrivateDrives() throws IOException {
+  void aMapHasItsSizeAndZonesAndScrapsAndLosesOnlyItsClosedDrives() throws IOException {
     List<String> leftOut = new ArrayList<>();
     Graph map = OpenStreetMap.read(write("map", 100_000, 3), leftOut::add);
     assertThat(map.edgeCount()).isCloseTo(100_000, withinPercentage(5));
