@@ -16,7 +16,11 @@ import meridian.rules.Delivery;
 record Doors(Writer.Saver saver) implements Writer.Saver {
   /** A saver that goes through a map's doors, if it has any. */
   static Writer.Saver ifAny(SpaceLink.Open open, long map, Writer.Saver saver) {
-    return open.hasDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? new Doors(saver) : saver;
+    return exist(open, map) ? new Doors(saver) : saver;
+  }
+
+  static boolean exist(SpaceLink.Open open, long map) {
+    return open.hasDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
   }
 
   @Override

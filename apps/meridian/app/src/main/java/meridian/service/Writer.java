@@ -340,12 +340,30 @@ final class Writer {
                   return whole.batch();
                 })
                 .whenComplete((_, _) -> open.budget().endDraft(batch.newEdges()));
-    return saving.thenCompose(saved ->
-        (attempt.served() && saved.version() > attempt.safeUntil()
-                ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
-                : completedFuture(attempt.safeUntil()))
-            .thenCompose(lastRun ->
-                judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun))));
+    return saving
+        .handle((saved, failure) ->
+            failure == null ? conclude(attempt, judged, saved) : goOnIfShutOut(attempt, failure))
+        .thenCompose(outcome -> outcome);
+  }
+
+  private CompletableFuture<Outcome> conclude(
+      Attempt attempt, CompletableFuture<TrafficBatch> judged, Saved saved) {
+    return (attempt.served() && saved.version() > attempt.safeUntil()
+            ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
+            : completedFuture(attempt.safeUntil()))
+        .thenCompose(lastRun ->
+            judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun)));
+  }
+
+  /** A space that has gained doors refuses the changes of the map before, which are too late. */
+  private CompletableFuture<Outcome> goOnIfShutOut(Attempt attempt, Throwable failure) {
+    if (Doors.exist(open, attempt.map()) || !Futures.isRefusal(failure, Reason.FORBIDDEN)) {
+      return failedFuture(failure);
+    }
+    return (attempt.served()
+            ? servedMapNow().thenApply(map -> map != attempt.map())
+            : completedFuture(true))
+        .thenCompose(isLate -> isLate ? writeAfter(attempt.map()) : failedFuture(failure));
   }
 
   private CompletableFuture<Saved> save(

@@ -4,7 +4,7 @@ import blackboard.api.Bag;
 import blackboard.api.Out;
 import java.util.function.Consumer;
 
-/** The bags to which a cell's task sends its tuples. */
+/** Where a cell's task sends its tuples. */
 record CellMail(
     Bag<Long, Change> changes,
     Bag<Long, Expiry> expiries,
@@ -12,14 +12,14 @@ record CellMail(
     Bag<Long, Relay> relays,
     Bag<Long, Gates.Receipt> receipts,
     Bag<Long, FarNames.NamesWanted> questions,
-    Bag<Long, Turnarounds.DeadEnd> deadEnds) {
+    Bag<Long, Turnarounds.DeadEnd> deadEnds,
+ Stranding stranding) {
   Consumer<Record> through(Out out) {
     return tuple -> {
       switch (tuple) {
         case Change change -> out.emit(changes, change);
         case Expiry expiry -> out.emit(expiries, expiry);
         case Relay relay -> out.emit(relays, relay);
-        case Gates.Receipt receipt -> out.emit(receipts, receipt);
         case FarNames.NamesWanted question -> out.emit(questions, question);
         case Turnarounds.DeadEnd end -> out.emit(deadEnds, end);
         default -> out.emit(carried, (Incident.Carried) tuple);

@@ -54,7 +54,7 @@ public sealed interface Edit {
     /** A last weight, of no row, which says that the rows have passed their {@link Gates gate}. */
     private static final int ADMITTED = -15;
 
-    /** Fails the task of a cell that the map in {@code from} has replaced. */
+    /** Does nothing. The rules of 0.6.0 put it before writes that they parked again. */
     static final int STRANDED = -16;
 
     static Traffic of(int instruction, long operand) {

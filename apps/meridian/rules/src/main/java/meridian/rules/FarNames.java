@@ -29,6 +29,9 @@ public final class FarNames {
 
   /** The asker may be in an earlier tier, so the answer goes through the gate. */
   private static void answer(NamesWanted wanted, Slot<Weights> home, CellMail mail, Out out) {
+    if (out.retried()) {
+      mail.stranding().report(new Stranding.OfHandOver(), out);
+    }
     if (!home.exists() || home.get().nextMap() != wanted.map()) {
       return;
     }

@@ -21,11 +21,6 @@ import java.util.function.Consumer;
  *
  * <p>What is bound for an earlier tier waits at the gate for a joint run. Nobody reads the next map
  * yet, so runs may overlap until the switch.
- *
- * <p>A switch's run leaves a cell no work but what has failed. So if a replaced cell has any other
- * than new writes, it has been retried, and the writes behind it may have been acknowledged. They
- * are <i>stranded</i>: too late for the new map, where they could undo newer ones. They are parked
- * again, until a loader lists them as leftovers.
  */
 public final class Gates {
   /**
@@ -48,11 +43,7 @@ public final class Gates {
   /** A relay that waits for a joint run. A gate numbers them from 0, in order. */
   public record Held(long key, long number, Relay relay) {}
 
-  /**
-   * Says that a cell has worked since it was handed over to a map.
-   *
-   * @param written the writes that its task consumed, which a closed gate sends back
-   */
+  /** The writes of a handed-over cell's task. Only the rules of 0.6.0 send it. */
   public record Receipt(long cell, long map, List<Change> written) {}
 
   /** Raises a gate's maps. Zeros only make it send what it holds. */
@@ -93,31 +84,13 @@ public final class Gates {
         .with(gates.slot())
         .with(held.rows())
         .fire(this::hear);
-    rules.rule("check receipt", mail.receipts()).with(gates.slot()).fire(this::check);
-  }
-
-  /** Drops the writes that come too late for a retired cell, unless they are stranded. */
-  static void dismiss(List<Change> changes) {
-    if (!changes.stream().allMatch(Gates::isNew)) {
-      throw stranded();
-    }
-  }
-
-  static IllegalStateException stranded() {
-    return new IllegalStateException(
-        "the map was replaced while this task was parked, so no retry can apply it; 'meridian load --replace' lists its rows as leftovers");
+    rules
+        .rule("check receipt", mail.receipts())
+        .fire((it, out) -> mail.stranding().report(new Stranding.OfCell(it.cell, it.written), out));
   }
 
   private static boolean isNew(Change change) {
     return change.isWritten() && !change.isAdmitted();
-  }
-
-  private void check(Receipt receipt, Slot<Gate> gate, Out out) {
-    if (gate.exists() && receipt.map() <= gate.get().servedMap()) {
-      Edit mark = Edit.Traffic.of(Edit.Traffic.STRANDED, receipt.map()).admitted();
-      out.emit(mail.changes(), new Change(receipt.cell(), mark));
-      receipt.written().forEach(change -> out.emit(mail.changes(), change));
-    }
   }
 
   /**
@@ -140,10 +113,6 @@ public final class Gates {
     } else if (!arrived.isEmpty()) {
       List<Change> marked = arrived.stream().map(Change::admitted).toList();
       out.accept(new Relay(arrived.getFirst().cell(), map, marked, List.of()));
-    }
-    if (map != 0 && !ready.isEmpty()) {
-      List<Change> written = changes.stream().filter(Change::isWritten).toList();
-      out.accept(new Receipt(ready.getFirst().cell(), map, written));
     }
     return ready;
   }
@@ -185,7 +154,11 @@ public final class Gates {
   private void pass(Relay first, List<Relay> relays, Slot<Gate> slot, Rows<Held> rows, Out out) {
     Gate before = slot.orElse(new Gate(Names.gateKey(first.cell()), 0, 0, 0));
     Gate gate = out.joint() ? empty(before, rows, out) : before;
+    boolean isRetry = out.retried();
     for (Relay relay : relays) {
+      if (isRetry) {
+        mail.stranding().report(new Stranding.OfCell(relay.cell(), relay.changes()), out);
+      }
       if (relay.map() > gate.servedMap()) {
         gate = send(relay, gate, rows, out);
       }

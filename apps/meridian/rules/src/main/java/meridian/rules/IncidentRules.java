@@ -78,11 +78,14 @@ final class IncidentRules {
         .with(mail.carried().gather())
         .with(incidents.rows())
         .with(catalogs.slot())
-        .fire((_, news, all, served, _) ->
+        .fire((_, news, all, served, out) -> {
+          if (out.retried()) {
+            mail.stranding().report(new Stranding.OfHandOver(), out);
+          }
             news.stream()
                 .collect(Collectors.groupingBy(Incident.Carried::id))
                 .forEach((id, some) ->
-                    all.find(id).ifPresent(it -> all.put(follow(it, some, served.get())))));
+                    all.find(id).ifPresent(it -> all.put(follow(it, some, served.get()))));});
     rules
         .rule("narrow incident", narrowings)
         .with(incidents.rows())
@@ -123,6 +126,9 @@ final class IncidentRules {
   }
 
   private void replace(IncidentReport report, Rows<Incident> all, Slot<Catalog> served, Out out) {
+    if (out.retried()) {
+      mail.stranding().report(new Stranding.OfIncident(report), out);
+    }
     if (!served.exists() || served.get().map() != report.map() || !report.isDeliverable()) {
       return;
     }

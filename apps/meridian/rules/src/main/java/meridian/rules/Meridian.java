@@ -76,7 +76,7 @@ public final class Meridian extends MeridianProgram {
     Parts parts = define(rules, Placing.withoutTiers(rules, tiers));
     // Doors take only the start of their range, which is in the first tier once there are tiers.
     var deliveries =
-        MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.changes());
+        MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.mail());
     parts.feeds().define(rules, FeedRules.byMap(parts.changes(), deliveries));
     return parts;
   }
@@ -85,7 +85,11 @@ public final class Meridian extends MeridianProgram {
    * What tiers need: the table that has a row while work may flow towards earlier ones, and the
    * cells' work.
    */
-  record Parts(Table<?, ?> joiner, Bag<Long, Change> changes, FeedRules feeds) {}
+  record Parts(Table<?, ?> joiner, CellMail mail, FeedRules feeds) {
+    Bag<Long, Change> changes() {
+      return mail.changes();
+    }
+  }
 
   static Parts define(Rules rules, Placing placing) {
     Keys<Long> cells = placing.cells();
@@ -112,6 +116,7 @@ public final class Meridian extends MeridianProgram {
     var recounts = rules.bag(AddedEdges.Recount.class, placing.sums(), _ -> AddedEdges.KEY);
 
     var annotations = rules.table(Annotations.class, cells, row -> Names.key(row.cell()));
+    var stranding = new Stranding(rules, placing.sums());
     var mail =
         new CellMail(
             changes,
@@ -126,7 +131,8 @@ public final class Meridian extends MeridianProgram {
             rules
                 .bag(Turnarounds.DeadEnd.class, cells, end -> Names.key(Names.home(end.vertex())))
                 .inOrder()
-                .neverDiscard("routes beside a closure would be wrong without it. Retry it"));
+                .neverDiscard("routes beside a closure would be wrong without it. Retry it"),
+ stranding);
 
     var index =
         new Releasing.Index(
@@ -151,12 +157,15 @@ public final class Meridian extends MeridianProgram {
         .with(weights.slot())
         .with(cliques.rows())
         .with(annotations.slot())
-        .fire((_, waiting, shape, weight, clique, notes, out) ->
+        .fire((_, waiting, shape, weight, clique, notes, out) -> {
+          if (out.retried()) {
+            reportWrites(waiting, weight, stranding, out);
+          }
             recount(
                 Repair.run(
                     waiting, shape, weight, clique, notes, mail.through(out), out::scratch, false),
                 recounts,
-                out));
+                out);});
 
     rules
         .rule(
@@ -197,15 +206,19 @@ public final class Meridian extends MeridianProgram {
         .with(definitions.gather())
         .with(origins.slot())
         .fire((define, waiting, slot, out) -> {
+          if (out.retried()) {
+            stranding.report(new Stranding.OfOrigin(waiting.getLast()), out);
+          }
           // An earlier map's origins may be in any tier, and it was retired before runs overlapped.
           if (define.map() < placing.firstMapInTiers() && !out.joint()) {
             return;
           }
           redefine(waiting.getLast().origin(), slot, changes, out);
-          out.emit(releasing.steps, new Steer(new Steer.Redefined()));
+          out.emit(releasing.redefinitions, Define.Done.of(waiting.getLast()));
         });
 
     releasing.define(rules);
+    stranding.define(rules);
     Turnarounds.define(rules, mail, shapes, places, stage);
     new IncidentRules(rules, numbers, catalogs, mail, releasing).define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
@@ -214,10 +227,18 @@ public final class Meridian extends MeridianProgram {
     rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
-    // The rules of 0.5.0 would drop a replaced map's stranded changes, and take their mark for a
-    // row.
-    rules.dataVersion(2);
-    return new Parts(releasing.building, changes, new FeedRules(rules, placing.maps(), catalogs));
+    // The rules of 0.6.0 would not see the stranded writes that these have parked.
+    rules.dataVersion(3);
+    return new Parts(releasing.building, mail, new FeedRules(rules, placing.maps(), catalogs));
+  }
+
+  /** A cell that has not been handed over is served, or is the next map's. */
+  private static void reportWrites(
+      List<Change> retried, Slot<Weights> slot, Stranding stranding, Out out) {
+    List<Change> written = retried.stream().filter(Change::isWritten).toList();
+    if (!written.isEmpty() && slot.exists() && (slot.get().nextMap() != 0 || slot.get().retired())) {
+      stranding.report(new Stranding.OfCell(written.getFirst().cell(), written), out);
+    }
   }
 
   private static void recount(int addedEdges, Bag<Long, AddedEdges.Recount> recounts, Out out) {

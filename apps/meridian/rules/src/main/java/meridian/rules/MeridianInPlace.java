@@ -12,8 +12,9 @@ public final class MeridianInPlace extends MeridianProgram {
     define(rules, TieredMeridian.shares());
   }
 
-  static void define(Rules rules, int[] shares) {
+  static Meridian.Parts define(Rules rules, int[] shares) {
     Meridian.Parts parts = Meridian.defineWithoutTiers(rules, shares.length);
     rules.inTiersInPlace(parts.joiner(), shares);
+    return parts;
   }
 }

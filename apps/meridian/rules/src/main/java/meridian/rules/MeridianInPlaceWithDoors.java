@@ -6,6 +6,6 @@ import blackboard.api.Rules;
 public final class MeridianInPlaceWithDoors extends MeridianProgram {
   @Override
   public void define(Rules rules) {
-    MeridianInPlace.define(rules, MeridianWithDoors.shares());
+    MeridianWithDoors.refuseBareTraffic(MeridianInPlace.define(rules, MeridianWithDoors.shares()));
   }
 }

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import java.util.List;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Rules;
@@ -22,18 +23,33 @@ public final class MeridianWithDoors extends ProgramWithDoors {
 
   static void define(Rules rules, int[] shares, long doorKeysEnd) {
     Meridian.Parts parts = TieredMeridian.define(rules, shares);
-    var deliveries = defineDoors(rules, rules.ranged(doorKeysEnd), parts.changes());
+    var deliveries = defineDoors(rules, rules.ranged(doorKeysEnd), parts.mail());
     parts.feeds().define(rules, FeedRules.throughDoors(deliveries));
+    refuseBareTraffic(parts);
   }
 
-  static Bag<Long, Delivery> defineDoors(Rules rules, Keys<Long> doors, Bag<Long, Change> changes) {
+  /** No rule could tell whether such rows were saved before or after those at their door. */
+  static void refuseBareTraffic(Meridian.Parts parts) {
+    parts
+        .changes()
+        .refuseWrites(
+            change -> change.edit() instanceof Edit.Traffic,
+            "it would overtake earlier traffic; send it through one of Meridian's services");
+  }
+
+  static Bag<Long, Delivery> defineDoors(Rules rules, Keys<Long> doors, CellMail mail) {
     var deliveries = rules.bag(Delivery.class, doors, Delivery::door).inOrder();
     rules
         .rule("open door", deliveries)
         .fire((delivery, out) -> {
-          if (Change.areDeliverable(delivery.changes())) {
-            delivery.changes().forEach(change -> out.emit(changes, change.packed()));
+          List<Change> changes = delivery.changes();
+          if (changes.isEmpty() || !Change.areDeliverable(changes)) {
+            return;
           }
+          if (out.retried()) {
+            mail.stranding().report(new Stranding.OfCell(changes.getFirst().cell(), changes), out);
+          }
+          changes.forEach(change -> out.emit(mail.changes(), change.packed()));
         });
     return deliveries;
   }

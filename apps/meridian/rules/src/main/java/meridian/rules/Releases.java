@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param next the map that is being built
  * @param retired the maps that served until lately, oldest first. A repeated request needs their
  *     names for as long as its idempotency key lasts
- * @param originChanges rises with each {@link Steer.Redefined}
+ * @param originChanges rises with each {@link Define.Done}
  * @param turn the run at which the loader of the last map started
  */
 public record Releases(

@@ -100,7 +100,8 @@ public final class Releasing {
       Table<Long, IdPage> pages,
       Bag<Long, AddedEdges.Recount> recounts) {}
 
-  final Bag<Long, Steer> steps;
+  final Bag<Long, Define.Done> redefinitions;
+  private final Bag<Long, Steer> steps;
   final Table<Long, Building> building;
   final Bag<Long, NextBlocks.BlocksDue> dueBlocks;
   private final Index index;
@@ -134,6 +135,7 @@ public final class Releasing {
     building = rules.table(Building.class, numbers, Building::key);
     rosters = rules.table(Roster.class, placing.maps(), Roster::map, Roster::part);
     steps = rules.bag(Steer.class, numbers, _ -> Catalog.KEY);
+    redefinitions = rules.bag(Define.Done.class, numbers, _ -> Catalog.KEY);
     timers = rules.bag(Later.class, numbers, _ -> Catalog.KEY);
     switches = rules.bag(Switch.class, numbers, _ -> Catalog.KEY);
     sweeps = rules.bag(Sweep.class, placing.maps(), Sweep::map);
@@ -179,6 +181,15 @@ public final class Releasing {
           } else {
             sign.remove();
           }
+        });
+    rules
+        .rule("count changed origin", redefinitions)
+        .with(releases.slot())
+        .fire((done, state, out) -> {
+          if (out.retried()) {
+            index.mail().stranding().report(new Stranding.OfOrigin(done.define()), out);
+          }
+          state.set(state.orElse(Releases.NONE).withOriginChanged());
         });
     defineTimer(rules, "doubt loader", Steer.Lapse.class, LOADERS_SILENCE);
     defineTimer(rules, "forget retired map", Steer.Forget.class, RETIREMENT);
@@ -410,6 +421,7 @@ public final class Releasing {
     retired.add(new Releases.Retired(old, out.run()));
     slot.set(state.with(Optional.empty()).with(retired));
     owed.put(new Unreported(old));
+    index.mail().stranding().noteSwitch(served.get(), out);
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(order.built().at(Catalog.KEY));
     gates.close(order.built().map(), out);
@@ -473,6 +485,9 @@ public final class Releasing {
       delete(cliques, shape, slot, places, notes);
       return;
     }
+    if (chore.duty() instanceof Chore.HandOver && out.retried()) {
+      index.mail().stranding().report(new Stranding.OfHandOver(), out);
+    }
     if (!slot.exists() || slot.get().retired()) {
       return;
     }
@@ -487,13 +502,19 @@ public final class Releasing {
         slot.set(weights.handedTo(names));
         Shape cell = shape.get();
         Forwarding.handOver(
-            next, cell, weights, new Annotator(notes, cell), index.mail().through(out));
+            next, cell, weights, new Annotator(notes, cell), index.mail().through(out).andThen(sent -> reportIfRetried(sent, out)));
       });
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
       slot.set(weights.handedTo(Optional.empty()));
     } else if (chore.duty() instanceof Chore.Retire) {
       slot.set(weights.inRetirement());
       removeAll(cliques);
+    }
+  }
+
+  private void reportIfRetried(Record sent, Out out) {
+    if (sent instanceof Relay relay && out.retried()) {
+      index.mail().stranding().report(new Stranding.OfCell(relay.cell(), relay.changes()), out);
     }
   }
 

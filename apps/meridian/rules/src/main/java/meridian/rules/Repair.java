@@ -59,7 +59,6 @@ final class Repair {
     }
     Weights outline = weights.inPlace().outline();
     if (outline.retired()) {
-      Gates.dismiss(changes);
       return 0;
     }
     List<Change> admitted = Gates.admit(changes, outline.nextMap(), out);
@@ -176,11 +175,7 @@ final class Repair {
         case Edit.Traffic.UNBLOCK -> unblock(incident, annotator.block(from, to), onward);
         case Edit.Traffic.UNBLOCK_ALL ->
             annotator.blocks().forEach(block -> unblock(from, block, onward));
-        case Edit.Traffic.STRANDED -> {
-          if (from == weights.outline().nextMap()) {
-            throw Gates.stranded();
-          }
-        }
+        case Edit.Traffic.STRANDED -> {}
         default -> {
           applyRow(change, stamp, from, to, weight);
           if (onward != null) {

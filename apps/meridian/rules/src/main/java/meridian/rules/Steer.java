@@ -34,7 +34,7 @@ public record Steer(Step step, long turn) {
   /** Deletes a retired map. */
   public record Forget(long map) implements Step {}
 
-  /** An origin has changed, or an incident lacks the {@link NextBlocks} that it needs. */
+  /** An origin has changed. Only the rules of 0.6.0 send it. */
   public record Redefined() implements Step {}
 
   /** Says whether the served map's cells lie in their tiers. If not, all runs must be joint. */

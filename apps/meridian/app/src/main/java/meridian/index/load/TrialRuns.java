@@ -1,5 +1,9 @@
 package meridian.index.load;
 
+import meridian.rules.Delivery;
+import meridian.rules.Change;
+import meridian.index.MeridianSpace;
+import java.util.stream.Collectors;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +78,18 @@ public final class TrialRuns {
   }
 
   private void apply(List<TrafficRow> rows) {
-    uploads.all(batches.apply(rows).tuples());
+    List<Record> changes = batches.apply(rows).tuples();
+    uploads.all(MeridianSpace.hasDoors(space.spec()) ? deliveries(changes) : changes);
     space.freshVersion();
+  }
+
+  private static List<Record> deliveries(List<Record> changes) {
+    return changes.stream()
+        .map(Change.class::cast)
+        .collect(Collectors.groupingBy(change -> Delivery.doorOf(change.cell())))
+        .entrySet()
+        .stream()
+        .<Record>map(door -> new Delivery(door.getKey(), door.getValue()))
+        .toList();
   }
 }

@@ -1,5 +1,8 @@
 package meridian.index.release;
 
+import meridian.rules.FarNames;
+import meridian.rules.Chore;
+import meridian.rules.Stranding;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -73,6 +76,12 @@ final class Settlement {
     leftovers.save();
     renumbering(Release.state(mirror).served()).ifPresent(it -> it.narrowIncidents(space));
     discardFailures();
+    if (MeridianSpace.has(space, Stranding.Unsettled.class)) {
+      var unsettled = Match.of(Stranding.Unsettled.class).at(Stranding.KEY);
+      space.readAll(unsettled).stream()
+          .filter(one -> one.map() <= old.map())
+          .forEach(one -> space.remove(unsettled, one.map()));
+    }
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
     var starts = Match.of(BuildStart.class).at(Catalog.KEY);
     space.readAll(starts).stream()
@@ -166,7 +175,11 @@ final class Settlement {
       case Relay relay when old.has(relay.cell()) -> relay.changes().forEach(this::reportRows);
       case Define(Standing origin, _) ->
           leftovers.failedOrigin(origin.name(), LongStream.of(origin.ids()).boxed().toList());
+      case Define.Done(Define define) -> report(define);
       case IncidentReport(_, Incident incident, _) -> reportIncident(incident);
+      case Stranding.Retried(_, Stranding.OfCell it) -> it.changes().forEach(this::reportRows);
+      case Stranding.Retried(_, Stranding.OfIncident it) -> report(it.report());
+      case Stranding.Retried(_, Stranding.OfOrigin it) -> report(it.define());
       default -> {}
     }
   }
@@ -195,6 +208,7 @@ final class Settlement {
     // Once a map is forgotten, a later one may have its cells' numbers.
     boolean kept = state.releases().retirement(old.map()).isPresent();
     LongPredicate isOld = cell -> (kept && old.has(cell)) || (last && !state.served().has(cell));
+    var unsettled = Stranding.Unsettled.of(old, 0);
     return tasks.stream()
         .filter(task ->
             switch (task.trigger()) {
@@ -204,6 +218,11 @@ final class Settlement {
               case Relay relay -> isOld.test(relay.cell());
               case IncidentReport report -> report.map() <= old.map();
               case Define define -> isRetired(define.origin());
+              case Define.Done(Define define) -> isRetired(define.origin());
+              case Chore(long cell, Chore.HandOver _) -> isOld.test(cell);
+              case FarNames.NamesWanted wanted -> isOld.test(wanted.home());
+              case Incident.Carried carried -> carried.map() <= state.served().map();
+              case Stranding.Retried retried -> unsettled.owns(retried.work());
               default -> false;
             })
         .toList();
