@@ -64,8 +64,12 @@ final class Recall {
   }
 
   static boolean isInvalid(Throwable error) {
-    return cause(error) instanceof BlackboardException failure
-        && failure.reason() == BlackboardException.Reason.INVALID;
+    return isFor(BlackboardException.Reason.INVALID, error);
+  }
+
+  /** Whether a write, or a part of it, was refused for this reason. */
+  static boolean isFor(BlackboardException.Reason reason, Throwable error) {
+    return cause(error) instanceof BlackboardException failure && failure.reason() == reason;
   }
 
   private static Throwable cause(Throwable error) {

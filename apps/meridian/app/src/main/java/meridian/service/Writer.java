@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.client.BlackboardException.Reason;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -357,7 +358,7 @@ final class Writer {
 
   /** A space that has gained doors refuses the changes of the map before, which are too late. */
   private CompletableFuture<Outcome> goOnIfShutOut(Attempt attempt, Throwable failure) {
-    if (Doors.exist(open, attempt.map()) || !Futures.isRefusal(failure, Reason.FORBIDDEN)) {
+    if (Doors.exist(open, attempt.map()) || !Recall.isFor(Reason.FORBIDDEN, failure)) {
       return failedFuture(failure);
     }
     return (attempt.served()
