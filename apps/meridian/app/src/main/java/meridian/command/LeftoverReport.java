@@ -91,6 +91,7 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
         switch (left.reason()) {
           case EDGE_GONE -> "the new map lacks the edge";
           case LENGTH_CHANGED -> "the edge has another length";
+          case ID_IN_DOUBT -> "its ids may mean another road now";
           case TASK_FAILED -> "its task had failed";
         };
     var text = new StringBuilder();
@@ -115,7 +116,7 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
   @Override
   public void members(String origin, List<Long> vertices, boolean removed) {
     System.out.printf(
-        "The origin %s %s %,d vertices that the new map lacks: %s%n",
+        "The origin %s %s %,d vertices that the new map lacks, or may have elsewhere: %s%n",
         origin, removed ? "is removed, having only" : "loses", vertices.size(), shown(vertices));
   }
 

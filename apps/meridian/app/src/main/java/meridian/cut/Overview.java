@@ -1,5 +1,6 @@
 package meridian.cut;
 
+import meridian.rules.Geography;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
@@ -27,13 +28,14 @@ public final class Overview {
    * @param hubs each vertex with many edges from it, and their count
    */
   private record Summary(
-      int x, int y, int edges, long hash, int[] leaving, int[] hubs, List<TrafficRow> sample) {}
+      int x, int y, int edges, long hash, long geography, int[] leaving, int[] hubs, List<TrafficRow> sample) {}
 
   private final GraphParts parts;
   private final int[] x;
   private final int[] y;
   private final long edgeCount;
   private final long fingerprint;
+  private final long geography;
   private final int[][] entering;
   private final int[] hubs;
   private final List<TrafficRow> sample;
@@ -50,6 +52,7 @@ public final class Overview {
     y = all.stream().mapToInt(Summary::y).toArray();
     edgeCount = all.stream().mapToLong(Summary::edges).sum();
     fingerprint = new Fingerprint().add(all.stream().mapToLong(Summary::hash).toArray()).finish();
+    geography = all.stream().mapToLong(Summary::geography).sum();
     sample = all.stream().flatMap(one -> one.sample().stream()).toList();
     List<IntArrayList> byHead = Stream.generate(IntArrayList::new).limit(all.size()).toList();
     for (Summary one : all) {
@@ -92,6 +95,9 @@ public final class Overview {
         mean(block.y()),
         block.heads().length,
         hash.finish(),
+        IntStream.range(0, block.size())
+            .mapToLong(i -> Geography.digestOf(block.ids()[i], block.x()[i], block.y()[i]))
+            .sum(),
         leaving.toArray(),
         busy.toArray(),
         sampleOf(block));
@@ -164,5 +170,10 @@ public final class Overview {
   /** The tail, head and weight of each edge into a block from another. */
   int[] entering(int block) {
     return entering[block];
+  }
+
+  /** Of this graph as the map with this number. */
+  public Geography geography(long map) {
+    return new Geography(map, geography);
   }
 }

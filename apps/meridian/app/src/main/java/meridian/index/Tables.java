@@ -121,6 +121,12 @@ public interface Tables {
     return new CellGeometry(shape(cell), places(cell));
   }
 
+  /** False of the far end of an edge that a handmade row has added to nowhere. */
+  default boolean hasVertex(long name) {
+    Places home = get(Places.class, Names.key(Names.home(name)));
+    return home != null && Names.index(name) < home.ids().length;
+  }
+
   /** A vertex's id in the input file. */
   default long id(long vertex) {
     return Copy.id(places(Names.home(vertex)).ids(), Names.index(vertex));

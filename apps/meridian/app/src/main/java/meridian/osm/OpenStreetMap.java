@@ -2,6 +2,7 @@ package meridian.osm;
 
 import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
+import meridian.graph.ChecksumFile;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Locale;
@@ -59,8 +60,9 @@ public final class OpenStreetMap {
       Consumer<String> progress) {
     var report = new Report();
     var pace = new Pace(progress, "", 0);
+    boolean isWhole = ChecksumFile.vouchesFor(file);
     Consumer<Elements> scan =
-        isPbf(file) ? out -> PbfFile.scan(file, out, report) : out -> XmlFile.scan(file, out);
+        isPbf(file) ? out -> PbfFile.scan(file, out, isWhole ? new Report() : report) : out -> XmlFile.scan(file, out);
     var extract = new Extract(file, scan, columns, report, pace);
     pace.mention("ordering the nodes by position");
     var roads = new NumberedRoads(extract, blockSize, columns, report);

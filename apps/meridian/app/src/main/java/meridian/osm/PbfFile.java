@@ -40,7 +40,7 @@ final class PbfFile {
           .signOfACut()
           .ifPresent(sign ->
               report.warn(
-                  "%s %s. If it was cut short, it lacks roads or turn restrictions; compare its checksum with its source's"
+                  "%s %s. If it was cut short, it lacks roads or turn restrictions; to be sure, put its source's %1$s.md5 beside it"
                       .formatted(file.getFileName(), sign)));
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);

@@ -140,9 +140,23 @@ public final class Atlas {
     Places places = tables.places(shape.cell());
     long[] children = shape.children().cells();
     return IntStream.range(0, children.length)
-        .filter(c -> box.meets(Box.at(places.boxes(), c)))
+        .filter(c -> mayHaveRoadsIn(box, shape, c, Box.at(places.boxes(), c)))
         .mapToObj(c -> new Subtree(children[c], places.speeds()[c]))
         .toList();
+  }
+
+  /** A child's own box may lack the far ends of its edges, which are on its boundary. */
+  private boolean mayHaveRoadsIn(Box box, Shape parent, int child, Box own) {
+    Shape.Children children = parent.children();
+    Box whole = own;
+    for (int i = 0; i < children.real()[child] && !box.meets(whole); i++) {
+      long vertex = parent.vertices()[children.vertices()[children.start()[child] + i]];
+      if (tables.hasVertex(vertex)) {
+        Located end = spot(vertex);
+        whole = whole.union(Box.of(end.longitude(), end.latitude()));
+      }
+    }
+    return box.meets(whole);
   }
 
   private void collect(Shape shape, Box box, IntPredicate wantsWeight, Consumer<Road> found) {

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.Geography;
 import blackboard.client.MirrorView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class LeftTraffic {
   /** The tables that the view's mirror must follow. */
   static final List<Class<? extends Record>> TABLES =
-      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, LastPlaces.class))
+      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, LastPlaces.class, Geography.class))
           .toList();
 
   private final MirrorView view;

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.Incident;
 import java.util.List;
 import meridian.graph.TrafficRow;
 
@@ -9,7 +10,8 @@ public interface Leftovers {
   enum Reason {
     EDGE_GONE,
     LENGTH_CHANGED,
-    TASK_FAILED
+    TASK_FAILED,
+    ID_IN_DOUBT
   }
 
   /**
@@ -17,7 +19,12 @@ public interface Leftovers {
    *
    * @param endMillis when it would have ended by itself, from the epoch; or 0
    */
-  record Left(TrafficRow row, Reason reason, long endMillis) {}
+  record Left(TrafficRow row, Reason reason, long endMillis) {
+    static Left of(Incident incident, long[] edge, Reason reason) {
+      return new Left(
+          new TrafficRow(edge[0], edge[1], TrafficRow.CLOSED), reason, incident.endMillis());
+    }
+  }
 
   void traffic(Left left);
 

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.Geography;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -214,10 +215,15 @@ public final class Release {
       // What a failed task holds can be carried over only if it is applied first.
       space.retryAll();
       permit.save(List.of(start));
+      if (MeridianSpace.has(space, Geography.class)) {
+        permit.save(List.of(plan.overview().geography(map)));
+      }
       boolean hasLostData = read(mirror, DataLoss::affects);
       if (hasLostData) {
         progress.accept("matching the closures to the incidents, after a loss of data");
         new IncidentRepair(space, mirror, old, Incident::ends).run();
+      } else {
+        new StrayEdges(space, mirror, old).drop(leftovers);
       }
       VertexMatching succession = match();
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
@@ -300,9 +306,11 @@ public final class Release {
 
   private VertexMatching match() {
     progress.accept(MATCHING);
+    boolean hasSamePlaces = read(mirror, view -> Renumbering.haveSamePlaces(old.map(), map, view));
     return new VertexMatching(
         job.graph(),
         space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())),
+        hasSamePlaces,
         job.columns(),
         new Pace(progress, MATCHING, old.vertexCount()));
   }
@@ -435,7 +443,7 @@ public final class Release {
 
   private void switchTo(
       Catalog catalog, Register next, OriginCarrier origins, boolean hasLostData) {
-    // The rules can tell a stranded task from a late write only if it failed after the hand-over.
+    // What has failed since the hand-over can be carried only if it is applied before the switch.
     space.retryAll();
     var incidents = new IncidentCarrier(space, new Renumbering(mirror, old, catalog), permit);
     incidents.run();
@@ -538,6 +546,11 @@ public final class Release {
 
   public static <T> T read(Mirror mirror, Function<MirrorView, T> reader) {
     return read(mirror.fresh(WAIT), reader);
+  }
+
+  /** Unlike a fresh look, this lets the runs keep their pace. */
+  static <T> T readLatest(Mirror mirror, Function<MirrorView, T> reader) {
+    return read(CompletableFuture.completedFuture(mirror.latest()), reader);
   }
 
   static <T> T read(CompletableFuture<MirrorView> coming, Function<MirrorView, T> reader) {

@@ -1,5 +1,7 @@
 package meridian.index.release;
 
+import meridian.rules.Places;
+import meridian.rules.Geography;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -40,11 +42,62 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
     }
     Map<Long, Spot> before = spotsBefore(incident);
     Map<Long, Spot> after = spots(incident, next);
+    Set<Long> doubtful = doubtfulIds(incident, before);
     return IncidentBlocks.inParts(incident.ends(), 1).stream()
         .filter(
-            edge -> LongStream.of(edge).noneMatch(id -> areApart(before.get(id), after.get(id))))
+            edge -> LongStream.of(edge).noneMatch(id -> doubtful.contains(id) || areApart(before.get(id), after.get(id))))
         .flatMapToLong(Arrays::stream)
         .toArray();
+  }
+
+  static boolean haveSamePlaces(long map, long otherMap, MirrorView view) {
+    Geography one = view.get(Geography.class, Catalog.KEY, map);
+    Geography other = view.get(Geography.class, Catalog.KEY, otherMap);
+    return one != null && other != null && one.digest() == other.digest();
+  }
+
+  /** Those whose places a loss of data has taken, unless no id can have moved. */
+  Set<Long> doubtfulIds(long[] ids) {
+    Set<Long> lost = new HashSet<>();
+    for (long[] some : IncidentBlocks.inParts(ids, IncidentBlocks.EDGES_AT_ONCE)) {
+      lost.addAll(read(view -> LongStream.of(some).filter(id -> isLost(id, view)).boxed().toList()));
+    }
+    return lost.isEmpty() || read(this::trustsIds) ? Set.of() : lost;
+  }
+
+  private Set<Long> doubtfulIds(Incident incident, Map<Long, Spot> before) {
+    return doubtfulIds(LongStream.of(incident.ends()).filter(id -> !before.containsKey(id)).toArray());
+  }
+
+  private boolean isLost(long id, MirrorView view) {
+    var nodes = new Nodes(new Tables.Mirrored(view), old);
+    try {
+      long vertex = nodes.find(id);
+      return vertex >= 0 && view.get(Places.class, Names.key(Names.home(vertex))) == null;
+    } catch (MissingRowException _) {
+      return true;
+    }
+  }
+
+  /** A graph without coordinates has only its ids to go by. */
+  private boolean trustsIds(MirrorView view) {
+    Places root = view.get(Places.class, Names.key(next.root()));
+    return haveSamePlaces(old.map(), next.map(), view)
+        || (root != null && root.boxes().length == 0);
+  }
+
+  /** Lists the closures of which the old map's cells cannot tell, since they were lost. */
+  void reportDoubtful(Space space, Leftovers leftovers) {
+    space
+        .scan(Match.of(Incident.class))
+        .filter(incident -> !incident.wasSentTo(next))
+        .forEach(incident -> {
+          Set<Long> doubtful = doubtfulIds(incident, spotsBefore(incident));
+          IncidentBlocks.inParts(incident.ends(), 1).stream()
+              .filter(edge -> LongStream.of(edge).anyMatch(doubtful::contains))
+              .map(edge -> Leftovers.Left.of(incident, edge, Leftovers.Reason.ID_IN_DOUBT))
+              .forEach(leftovers::traffic);
+        });
   }
 
   /** After the switch, takes the other edges off the list, so that no later map closes them. */
@@ -116,7 +169,7 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
           .filter(cell -> cell.longitudes().length > 0)
           .map(cell -> new Spot(id, cell.longitudes()[index], cell.latitudes()[index]));
     } catch (MissingRowException _) {
-      // A loss of data has taken its place, which leaves only the id to go by.
+      // A loss of data has taken its place.
       return Optional.empty();
     }
   }
@@ -129,6 +182,6 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
   }
 
   private <T> T read(Function<MirrorView, T> reader) {
-    return Release.read(CompletableFuture.completedFuture(mirror.latest()), reader);
+    return Release.readLatest(mirror, reader);
   }
 }

@@ -1,5 +1,8 @@
 package meridian.index.release;
 
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import meridian.rules.Geography;
 import meridian.rules.FarNames;
 import meridian.rules.Chore;
 import meridian.rules.Stranding;
@@ -73,21 +76,28 @@ final class Settlement {
   void run() {
     progress.accept("listing what does not fit the new map");
     reportTraffic();
+    Optional<Renumbering> renumbering = renumbering(Release.state(mirror).served());
+    renumbering.ifPresent(it -> it.reportDoubtful(space, leftovers));
     leftovers.save();
-    renumbering(Release.state(mirror).served()).ifPresent(it -> it.narrowIncidents(space));
+    renumbering.ifPresent(it -> it.narrowIncidents(space));
     discardFailures();
-    if (MeridianSpace.has(space, Stranding.Unsettled.class)) {
-      var unsettled = Match.of(Stranding.Unsettled.class).at(Stranding.KEY);
-      space.readAll(unsettled).stream()
-          .filter(one -> one.map() <= old.map())
-          .forEach(one -> space.remove(unsettled, one.map()));
-    }
+    forget(Stranding.Unsettled.class, Stranding.KEY, Stranding.Unsettled::map);
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
-    var starts = Match.of(BuildStart.class).at(Catalog.KEY);
-    space.readAll(starts).stream()
-        .filter(one -> one.map() <= old.map())
-        .forEach(one -> space.remove(starts, one.map()));
+    forget(BuildStart.class, Catalog.KEY, BuildStart::map);
     space.remove(Match.of(Unreported.class).at(Catalog.KEY), old.map());
+    // Until that row has gone, another loader may have to settle this switch again.
+    forget(Geography.class, Catalog.KEY, Geography::map);
+  }
+
+  /** Removes the rows of this map and of earlier ones, from a table that has one for each. */
+  private <R extends Record> void forget(Class<R> table, long key, ToLongFunction<R> mapOf) {
+    if (MeridianSpace.has(space, table)) {
+      Match<R> rows = Match.of(table).at(key);
+      space.readAll(rows).stream()
+          .mapToLong(mapOf)
+          .filter(map -> map <= old.map())
+          .forEach(map -> space.remove(rows, map));
+    }
   }
 
   /** Makes the served map close just what the listed incidents mean. */
@@ -121,11 +131,16 @@ final class Settlement {
   }
 
   private void reportOrigins() {
+    Optional<Renumbering> renumbering = renumbering(Release.state(mirror).served());
     for (Standing origin : origins()) {
+      Set<Long> doubtful = renumbering.map(it -> it.doubtfulIds(origin.ids())).orElse(Set.of());
       List<Long> lost =
           read(view -> {
             RoadIndex served = RoadIndex.of(view);
-            return LongStream.of(origin.ids()).filter(id -> !served.hasVertex(id)).boxed().toList();
+            return LongStream.of(origin.ids())
+                .filter(id -> !served.hasVertex(id) || doubtful.contains(id))
+                .boxed()
+                .toList();
           });
       if (!lost.isEmpty()) {
         leftovers.members(origin.name(), lost, lost.size() == origin.ids().length);

@@ -31,13 +31,8 @@ final class VertexMatching {
   /** This much of a change in length makes half a km/h at 100, which feeds round away. */
   private static final double SAME_LENGTH_SHARE = 0.005;
 
-  /** In place of a count: the old map has this id in another place. */
-  private static final int ELSEWHERE = -1;
-
-  /** A file is numbered afresh if more than one in so many of its ids have moved. */
-  private static final int IDS_PER_STRAY_MOVE = 100;
-
   private final GraphParts graph;
+  private final boolean hasSamePlaces;
 
   /** For each vertex of the new graph, its name in the old map, and how many vertices it had. */
   private final Column oldNames;
@@ -69,9 +64,10 @@ final class VertexMatching {
   private final Column natives;
 
   private int nativeCount;
-  private long movedCount;
 
-  VertexMatching(GraphParts graph, Stream<Places> oldCells, Columns columns, Pace pace) {
+  /** @param hasSamePlaces whether both maps are known to have the same ids in the same places */
+  VertexMatching(GraphParts graph, Stream<Places> oldCells, boolean hasSamePlaces, Columns columns, Pace pace) {
+    this.hasSamePlaces = hasSamePlaces;
     this.graph = graph;
     int count = graph.vertexCount();
     oldNames = columns.longs(count);
@@ -121,8 +117,6 @@ final class VertexMatching {
       if (!Copy.isCopy(places.ids()[i])) {
         vertex = graph.vertexOf(places.ids()[i]);
         if (vertex >= 0 && hasMoved(vertex, places, i)) {
-          oldCounts.setInt(vertex, ELSEWHERE);
-          movedCount++;
           vertex = -1;
         } else if (vertex >= 0) {
           oldNames.setLong(vertex, Names.vertex(places.cell(), i));
@@ -204,17 +198,10 @@ final class VertexMatching {
     return endsByCell.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
-  /**
-   * For an id of the served map. If a loss of data has taken its cell, the other cells say whether
-   * the file's ids can be trusted.
-   */
+  /** For an id of the served map, whose place a loss of data may have taken. */
   boolean keepsVertex(long id) {
     int vertex = graph.vertexOf(id);
-    return isKept(vertex) || (vertex >= 0 && oldCounts.intAt(vertex) != ELSEWHERE && !renumbers());
-  }
-
-  private boolean renumbers() {
-    return movedCount * IDS_PER_STRAY_MOVE > movedCount + nativeCount;
+    return isKept(vertex) || (vertex >= 0 && (hasSamePlaces || !graph.hasCoordinates()));
   }
 
   /** What an old cell needs to pass its traffic on to the next map. */
