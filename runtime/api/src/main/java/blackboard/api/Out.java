@@ -18,6 +18,11 @@ public interface Out {
   /** Whether this task may emit to any tier: in a joint run, or in a space with only one. */
   boolean joint();
 
+  /** False if {@link #emit} would fail because the tuple's key is in an earlier tier. */
+  default <B> boolean mayEmit(Bag<?, B> bag, B tuple) {
+    return true;
+  }
+
   /**
    * Whether this task consumes a tuple at its trigger's key that was parked and has been retried.
    * Such a task runs late, so the tables may have moved on since that tuple's turn.

@@ -24,6 +24,8 @@ public enum FormatChange {
   REFUSED_WRITES(7),
   /** A retried tuple has a mark, of which its task can learn. */
   RETRY_MARKS(7),
+  /** A task may ask whether a tuple's tier is open to it. */
+  ASKING_BEFORE_EMITS(7),
   /** A completion announces its outputs to their partitions before it is saved. */
   ANNOUNCED_OUTPUTS(7),
   /** A reservation says whether its owner may withhold keys for lack of room. */

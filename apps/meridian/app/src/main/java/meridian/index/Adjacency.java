@@ -131,6 +131,9 @@ public final class Adjacency {
   }
 
   private void add(LongObjectHashMap<LongArrayList> steps, long tail, long head) {
+    if (tables.phantoms().endAny(tail, head)) {
+      return;
+    }
     long from = forward ? tail : head;
     if (!steps.containsKey(from)) {
       steps.put(from, new LongArrayList());

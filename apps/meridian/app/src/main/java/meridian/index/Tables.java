@@ -121,10 +121,9 @@ public interface Tables {
     return new CellGeometry(shape(cell), places(cell));
   }
 
-  /** False of the far end of an edge that a handmade row has added to nowhere. */
-  default boolean hasVertex(long name) {
-    Places home = get(Places.class, Names.key(Names.home(name)));
-    return home != null && Names.index(name) < home.ids().length;
+  /** Of the served map. */
+  default Phantoms phantoms() {
+    return new Phantoms(this);
   }
 
   /** A vertex's id in the input file. */
@@ -204,6 +203,11 @@ public interface Tables {
     @Override
     public KeptClimbs climbs() {
       return view.shared(KeptClimbs.class, KeptClimbs::new);
+    }
+
+    @Override
+    public Phantoms phantoms() {
+      return climbs().phantoms(Tables.super::phantoms);
     }
 
     @Override

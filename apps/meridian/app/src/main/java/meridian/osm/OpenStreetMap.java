@@ -60,9 +60,10 @@ public final class OpenStreetMap {
       Consumer<String> progress) {
     var report = new Report();
     var pace = new Pace(progress, "", 0);
-    boolean isWhole = ChecksumFile.vouchesFor(file);
+    // A file with the right checksum is whole, whatever its end looks like.
+    Report doubts = ChecksumFile.vouchesFor(file) ? new Report() : report;
     Consumer<Elements> scan =
-        isPbf(file) ? out -> PbfFile.scan(file, out, isWhole ? new Report() : report) : out -> XmlFile.scan(file, out);
+        isPbf(file) ? out -> PbfFile.scan(file, out, doubts) : out -> XmlFile.scan(file, out);
     var extract = new Extract(file, scan, columns, report, pace);
     pace.mention("ordering the nodes by position");
     var roads = new NumberedRoads(extract, blockSize, columns, report);

@@ -70,10 +70,5 @@ class OpenRecordsTest {
                   new IncidentReport(0, incident, List.of(change))))
           .noneMatch(limit::allowsWriteOf);
     }
-
-    // This asserts a bug that is open between tiers: the limit cannot know that a vertex is absent.
-    long[] nowhere = {Names.vertex(Names.cell(Names.MAX_CELLS - 1, 0), 0)};
-    var astray = new Change(0, new Edit.Traffic(new long[] {1}, nowhere, new int[] {3}));
-    assertThat(limit.allowsWriteOf(new Delivery(Delivery.doorOf(0), List.of(astray)))).isTrue();
   }
 }

@@ -1,5 +1,8 @@
 package meridian.service;
 
+import meridian.rules.Releases;
+import meridian.rules.Times;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -45,6 +48,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(300)
 class FailuresAtASwitchTest {
   private static final int LENGTH = 600;
+  private static final Left FAILED_CLOSURE =
+      new Left(new TrafficRow(1, 2, TrafficRow.CLOSED), Reason.TASK_FAILED, 0);
   private static final String SERVED = "the new map is served";
 
   /** Stands for the death of a loader, which cleans nothing up. */
@@ -111,8 +116,7 @@ class FailuresAtASwitchTest {
   void aMalformedTupleHoldsUpNothingInFrontOfTheCells() throws Exception {
     serve(16);
     long cell = firstCell();
-    assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", this::die)))
-        .isInstanceOf(Killed.class);
+    killTheLoaderBeforeItsOrder();
     var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
     space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
     var incident = new Incident(1, "", new long[2], 0, new long[0], 0);
@@ -149,15 +153,112 @@ class FailuresAtASwitchTest {
     rig.ok("GET /v1/route?from=2&to=1", "");
   }
 
-  /** This asserts an open bug: the rules cannot tell such a retry from a write that came late. */
-  @Test
-  void aRetryBeforeAnyLoaderHasLookedStillDropsWhatWasParkedAtAGate() throws Exception {
-    serve(3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 16})
+  void aRetryLosesNothingThatWasParkedAtAGate(int count) throws Exception {
+    serve(count);
     failAtTheGateOfADeadLoader();
     rig.ok("POST /v1/traffic", "1,2,closed");
+
+    switchRetryAndRelease();
+
+    assertThat(heard.traffic).containsExactly(FAILED_CLOSURE);
+  }
+
+  @Test
+  void norAtADoor() throws Exception {
+    serve(16);
+    long cell = firstCell();
+    killTheLoaderBeforeItsOrder();
+    var malformed = new Change(cell, new Edit.Traffic(new long[0], new long[0], new int[] {1, 1}));
+    space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
+    String first = onlyParkedTask();
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    space.freshVersion();
+    space.discard(first);
+
+    switchRetryAndRelease();
+
+    assertThat(heard.traffic).containsExactly(FAILED_CLOSURE);
+  }
+
+  @Test
+  void norAtACellThatHadNoOtherWork() throws Exception {
+    serve(3);
+    long cell = firstCell();
+    killTheLoaderBeforeItsOrder();
+    space.write(new Change(cell, new Edit.Retimed(-1, new long[1], Times.never(1))));
+    String first = onlyParkedTask();
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    space.freshVersion();
+    space.discardAnyway(first);
+
+    switchRetryAndRelease();
+
+    assertThat(heard.traffic).containsExactly(FAILED_CLOSURE);
+  }
+
+  @Test
+  void norAnIncidentOrAnOrigin() throws Exception {
+    serve(3);
+    long cell = firstCell();
+    rig.ok("POST /v1/origins", "depot,1,");
+    Standing depot = space.readAll(Match.of(Standing.class)).getFirst();
+    killTheLoaderBeforeItsOrder();
+    // To end either would take more tuples than a task may emit.
+    long[] cells = LongStream.rangeClosed(0, 1_000_000).map(_ -> cell).toArray();
+    space.write(new Incident(1, "huge", new long[] {7, 8}, 0, cells, 0));
+    space.write(IncidentReport.ending(0, 1));
+    rig.ok("PUT /v1/incidents/new", "{\"edges\":[[3,4]]}");
+    long[] members = LongStream.rangeClosed(0, 1_000_000).map(it -> Names.vertex(it, 0)).toArray();
+    space.write(new Standing(depot.source(), "depot", depot.ids(), members, -1));
+    space.write(new Define(new Standing(depot.source(), "depot", new long[] {2}, depot.members(), -1), 0));
+    assertThat(space.freshVersion().parked()).isEqualTo(3);
+    space.write(depot);
+    space.remove(Match.of(Incident.class).at(Catalog.KEY), 1);
+
+    switchRetryAndRelease();
+
+    assertThat(heard.incidents).containsExactly("new is not put");
+    assertThat(heard.origins).contains("depot is not [2]");
+  }
+
+  /** A keyed request first goes to the retired map, to learn if it is a repeat. */
+  @Test
+  void onceALoaderHasLookedARetryStrandsNothing() throws Exception {
+    serve(16);
+    long cell = firstCell();
+    release(LENGTH, Map.of());
+    var malformed = new Change(cell, new Edit.Traffic(new long[0], new long[0], new int[] {1, 1}));
+    space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
+    String first = onlyParkedTask();
+    rig.ok("POST /v1/traffic", "1,2,closed", "Idempotency-Key", "late");
+    assertThat(space.freshVersion().parked()).isGreaterThan(1);
+    space.discard(first);
+
+    space.retryAll();
+
+    assertThat(rig.changes()).containsExactly("[1,2,\"closed\"]");
+    rig.ok("GET /v1/route?from=2&to=1", "");
+  }
+
+  private String onlyParkedTask() {
+    assertThat(space.freshVersion().parked()).isOne();
+    return space.parked(1).tasks().getFirst().id();
+  }
+
+  private void switchRetryAndRelease() {
     orderSwitch();
     space.retryAll();
-    assertThat(rig.changes()).isEmpty();
+    assertThat(rig.send("GET /v1/route?from=2&to=1", "").statusCode()).isEqualTo(503);
+    assertThat(space.parked(10).tasks()).allMatch(it -> it.error().contains("load --replace"));
+    release(LENGTH, Map.of());
+    rig.ok("GET /v1/route?from=2&to=1", "");
+  }
+
+  private void killTheLoaderBeforeItsOrder() {
+    assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", this::die)))
+        .isInstanceOf(Killed.class);
   }
 
   @Test
@@ -209,8 +310,7 @@ class FailuresAtASwitchTest {
 
   private void failAtTheGateOfADeadLoader() {
     long cell = firstCell();
-    assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", this::die)))
-        .isInstanceOf(Killed.class);
+    killTheLoaderBeforeItsOrder();
     var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
     long next = weights(cell).successors().orElseThrow().map();
     space.write(new Relay(cell, next, List.of(malformed), List.of()));
@@ -230,7 +330,8 @@ class FailuresAtASwitchTest {
             .filter(it -> it.map() > 0)
             .findAny()
             .orElseThrow();
-    space.write(new Switch(next, 0, true));
+    long originChanges = space.readAll(Match.of(Releases.class)).getFirst().originChanges();
+    space.write(new Switch(next, originChanges, true));
     while (space.count(Match.of(Unreported.class)) == 0) {
       space.write(Steer.NOTHING);
     }

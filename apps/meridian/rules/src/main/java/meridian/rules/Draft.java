@@ -1,5 +1,7 @@
 package meridian.rules;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,6 +20,12 @@ public final class Draft {
 
   /** For each lifted vertex, the cells that keep the edges which need it so. */
   private final Map<Long, List<Long>> lifted = new TreeMap<>();
+
+  /**
+   * The vertices from further down that their homes have said exist. Any other stays on the
+   * boundary up to the root, so no shortcut leads through a name that a handmade row has made up.
+   */
+  private final Set<Long> vouched = new HashSet<>();
 
   /** Each source's members here, so that replacing them looks at no other edge. */
   private final Map<Long, List<Long>> members = new HashMap<>();
@@ -76,6 +84,10 @@ public final class Draft {
       Arrays.setAll(boundary, i -> names[children.vertices()[first + i]]);
       draft.setChild(children.cells()[c], boundary, children.open()[c]);
     }
+    Arrays.stream(names, 0, shape.own())
+        .filter(vertex -> Names.home(vertex) != shape.cell())
+        .forEach(draft::vouch);
+    Arrays.stream(shape.lifted()).forEach(draft::vouch);
     long[] reasons = shape.reasons();
     for (int i = 0; i < reasons.length; i += 2) {
       draft.lift(new Edit.Lift(reasons[i], reasons[i + 1]));
@@ -134,7 +146,12 @@ public final class Draft {
     children.put(cell, new Child(boundary, open));
   }
 
+  void vouch(long vertex) {
+    vouched.add(vertex);
+  }
+
   void lift(Edit.Lift lift) {
+    vouch(lift.vertex());
     List<Long> keepers = lifted.computeIfAbsent(lift.vertex(), _ -> new ArrayList<>());
     if (lift.undoes()) {
       keepers.remove(Long.valueOf(lift.keeper()));
@@ -243,7 +260,11 @@ public final class Draft {
     }
 
     private boolean isOwn(long name) {
-      return site.spans(Names.home(name)) && !lifted.containsKey(name);
+      boolean exists =
+          Names.home(name) == site.cell()
+              ? Names.index(name) < site.nativeCount()
+              : vouched.contains(name);
+      return exists && !lifted.containsKey(name);
     }
 
     int local(long name) {

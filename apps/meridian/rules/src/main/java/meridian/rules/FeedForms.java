@@ -10,6 +10,9 @@ import java.util.stream.LongStream;
  * types, and from malformed tuples. It sees only the tuple, and not the map.
  */
 final class FeedForms {
+  /** One task tells those of an origin and of the one that it replaces, and may emit a million. */
+  private static final int MOST_CELLS_OF_ORIGIN = 499_000;
+
   private FeedForms() {}
 
   static boolean isTraffic(Change change) {
@@ -23,7 +26,7 @@ final class FeedForms {
     return isEachRow(
         rows,
         i ->
-            rows.weights()[i] == Edit.Traffic.STAMP
+            (rows.weights()[i] == Edit.Traffic.STAMP && isSecond(rows.from()[i]))
                 || (rows.weights()[i] >= Edit.Traffic.OPEN && isEdgeOf(change.cell(), rows, i)));
   }
 
@@ -42,6 +45,7 @@ final class FeedForms {
     long[] members = origin.members();
     return Names.isSource(origin.source())
         && LongStream.of(members).allMatch(FeedForms::isVertex)
+        && LongStream.of(members).map(Names::home).distinct().count() <= MOST_CELLS_OF_ORIGIN
         && IntStream.range(1, members.length).allMatch(i -> members[i - 1] < members[i]);
   }
 
@@ -68,6 +72,11 @@ final class FeedForms {
     long from = rows.from()[row];
     long to = rows.to()[row];
     return isVertex(from) && isVertex(to) && Names.entry(from, to) == cell;
+  }
+
+  /** A cell keeps it as an unsigned int. */
+  private static boolean isSecond(long end) {
+    return end >>> Integer.SIZE == 0;
   }
 
   private static boolean isVertex(long name) {

@@ -36,6 +36,9 @@ final class Repair {
   private final List<Edit.Retimed> news = new ArrayList<>();
 
   private final List<int[]> changedEdges = new ArrayList<>();
+  /** These follow the new boundary, since the parent vouches only for vertices that it has. */
+  private final List<Edit.Lift> lifts = new ArrayList<>();
+
   private final Turnarounds turnarounds = new Turnarounds();
   private boolean mayUnload;
   private int addedEdges;
@@ -44,7 +47,7 @@ final class Repair {
 
   /** Returns how many edges to other cells the changes have added, less those that went. */
   static int run(
-      List<Change> waiting,
+      List<Change> changes,
       Slot<Shape> shape,
       Slot<Weights> weights,
       Rows<Clique> cliques,
@@ -52,9 +55,10 @@ final class Repair {
       Consumer<Record> out,
       Room room,
       boolean mayUnload) {
-    List<Change> changes = AbsentVertices.sendBack(waiting, shape, out);
     // A service that has not heard of a release writes to the old map, which may even be deleted.
-    if (!weights.exists() && changes.stream().allMatch(Change::isWritten)) {
+    // A handmade edge may lead to a cell that there never was.
+    if (!weights.exists()
+        && changes.stream().allMatch(it -> it.isWritten() || it.edit() instanceof Edit.Lift)) {
       return 0;
     }
     Weights outline = weights.inPlace().outline();
@@ -109,7 +113,7 @@ final class Repair {
           cliques.set(child.child(), child.clique());
         }
         case Edit.Lift lift -> lift(lift);
-        case Edit.Members members -> draft().setMembers(members.source(), members.vertices());
+        case Edit.Members members -> draft().setMembers(members.source(), Arrays.stream(members.vertices()).filter(it -> !shape.lacks(it)).toArray());
       }
     }
     boolean retimed = !news.isEmpty() || !changedEdges.isEmpty();
@@ -121,6 +125,7 @@ final class Repair {
     } else if (!notes.storeInPlace()) {
       store(shape, weightsSlot.get());
     }
+    lifts.forEach(this::tellParent);
     cliques.store();
     annotator.store(rebuilt, out);
     turnarounds.send(out);
@@ -420,22 +425,16 @@ final class Repair {
   }
 
   private void lift(Edit.Lift lift) {
-    if (lift.keeper() == shape.cell()) {
-      dropEdgesOf(lift.vertex());
-    } else if (!shape.site().spans(lift.keeper())) {
-      draft().lift(lift);
-      tellParent(lift);
+    long vertex = lift.vertex();
+    if (shape.lacks(vertex) || lift.keeper() == shape.cell()) {
+      return;
     }
-  }
-
-  /** The vertex is one of the {@link AbsentVertices}. */
-  private void dropEdgesOf(long absent) {
-    for (int i = 0; i < shape.site().nativeCount(); i++) {
-      long own = Names.vertex(shape.cell(), i);
-      closures.lift(own, absent);
-      closures.lift(absent, own);
-      setEdge(own, absent, Edit.Traffic.RESET);
-      setEdge(absent, own, Edit.Traffic.RESET);
+    // Only a handmade row can join two maps, and the root must still own the vertex.
+    if (!shape.site().spans(lift.keeper()) && shape.site().parent() != Names.NO_CELL) {
+      draft().lift(lift);
+      lifts.add(lift);
+    } else if (!lift.undoes() && Names.home(vertex) != shape.cell()) {
+      draft().vouch(vertex);
     }
   }
 

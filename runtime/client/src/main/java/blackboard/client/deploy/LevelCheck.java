@@ -19,6 +19,7 @@ public final class LevelCheck {
   private static final List<NewMethod> NEW_METHODS =
       List.of(
           new NewMethod(Bag.class, "refuseWrites", FormatChange.REFUSED_WRITES),
+          new NewMethod(Out.class, "mayEmit", FormatChange.ASKING_BEFORE_EMITS),
           new NewMethod(Out.class, "retried", FormatChange.RETRY_MARKS));
 
   private LevelCheck() {}

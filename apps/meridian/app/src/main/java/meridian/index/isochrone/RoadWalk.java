@@ -1,5 +1,6 @@
 package meridian.index.isochrone;
 
+import meridian.index.Phantoms;
 import blackboard.client.BlackboardException;
 import java.util.Arrays;
 import meridian.graph.Copy;
@@ -87,16 +88,21 @@ final class RoadWalk implements Descent.Visitor {
     }
     CellRows rows = cell.rows;
     var spots = new Located[rows.real];
-    Arrays.setAll(spots, vertex -> spot(rows.vertices[vertex]));
+    Phantoms phantoms = nodes.tables().phantoms();
+    Arrays.setAll(
+        spots, vertex -> phantoms.has(rows.vertices[vertex]) ? null : spot(rows.vertices[vertex]));
     Shape.Edges edges = rows.shape.edges();
     for (int low = 0; low < rows.real; low++) {
+      if (spots[low] == null) {
+        continue;
+      }
       if (!nodes.isMap()) {
         canvas.draw(spots[low], cell.costs[low], spots[low], cell.costs[low]);
         continue;
       }
       for (int pair = edges.start()[low]; pair < edges.start()[low + 1]; pair++) {
         int high = edges.heads()[pair];
-        if (high < rows.real && spots[low].id() != spots[high].id()) {
+        if (high < rows.real && spots[high] != null && spots[low].id() != spots[high].id()) {
           drawEdge(cell, spots, low, high, 2 * pair);
           drawEdge(cell, spots, high, low, 2 * pair + 1);
         }

@@ -1,5 +1,6 @@
 package meridian.index.position;
 
+import meridian.index.Phantoms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -148,10 +149,11 @@ public final class Atlas {
   /** A child's own box may lack the far ends of its edges, which are on its boundary. */
   private boolean mayHaveRoadsIn(Box box, Shape parent, int child, Box own) {
     Shape.Children children = parent.children();
+    Phantoms phantoms = tables.phantoms();
     Box whole = own;
     for (int i = 0; i < children.real()[child] && !box.meets(whole); i++) {
       long vertex = parent.vertices()[children.vertices()[children.start()[child] + i]];
-      if (tables.hasVertex(vertex)) {
+      if (!phantoms.has(vertex)) {
         Located end = spot(vertex);
         whole = whole.union(Box.of(end.longitude(), end.latitude()));
       }
@@ -160,11 +162,12 @@ public final class Atlas {
   }
 
   private void collect(Shape shape, Box box, IntPredicate wantsWeight, Consumer<Road> found) {
+    Phantoms phantoms = tables.phantoms();
     EdgeVisitor.visit(
         shape,
         tables.weights(shape.cell()),
         (tail, head, weight, loaded) -> {
-          if (wantsWeight.test(weight)) {
+          if (wantsWeight.test(weight) && !phantoms.endAny(tail, head)) {
             Road road = new Road(spot(tail), spot(head), weight, loaded);
             if (box.touches(road.from(), road.to()) && tables.standsForSegment(tail, head)) {
               found.accept(road);

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.Places;
 import meridian.rules.Geography;
 import blackboard.client.MirrorView;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ final class LeftTraffic {
       int weight = sent.weights()[i];
       if (weight == Edit.Traffic.STAMP) {
         endSecond = from;
-      } else if (Edit.Traffic.isPlain(weight) && tables.standsForSegment(from, to)) {
+      } else if (Edit.Traffic.isPlain(weight) && standsForSegment(from, to)) {
         rows.add(new Left(row(from, to, weight), Reason.TASK_FAILED, 1000 * endSecond));
       }
     }
@@ -94,7 +95,7 @@ final class LeftTraffic {
   }
 
   private List<Left> ofEdge(EdgeState edge, Shape cell, @Nullable Successors next) {
-    if (!tables.standsForSegment(edge.from(), edge.to())) {
+    if (!standsForSegment(edge.from(), edge.to())) {
       return List.of();
     }
     if (next != null && isCarried(edge, next)) {
@@ -118,6 +119,16 @@ final class LeftTraffic {
 
   private Left live(EdgeState edge, Shape cell, Reason reason) {
     return new Left(row(edge.from(), edge.to(), edge.live()), reason, speedEndMillis(edge, cell));
+  }
+
+  /** A handmade row may name a vertex that the map never had. */
+  private boolean standsForSegment(long from, long to) {
+    return exists(from) && exists(to) && tables.standsForSegment(from, to);
+  }
+
+  private boolean exists(long vertex) {
+    Places home = tables.get(Places.class, Names.key(Names.home(vertex)));
+    return home != null && Names.index(vertex) < home.ids().length;
   }
 
   private TrafficRow row(long from, long to, int weight) {

@@ -88,7 +88,7 @@ public record ServedGraph(Source source, Graph graph) {
                 }
               });
           for (EdgeState edge : EdgeState.touched(cell.shape(), cell.weights())) {
-            if (edge.loaded() < 0 && edge.live() >= 0) {
+            if (edge.loaded() < 0 && edge.live() >= 0 && exists(numbers, edge.from()) && exists(numbers, edge.to())) {
               int from = number(numbers, edge.from());
               int to = number(numbers, edge.to());
               edges.add(from, to, edge.live());
@@ -133,6 +133,12 @@ public record ServedGraph(Source source, Graph graph) {
     return Arrays.stream(cells)
         .mapToObj(cell -> new Cell(tables.shape(cell), tables.weights(cell)))
         .toList();
+  }
+
+  /** A handmade row may name a vertex that the map never had. */
+  private static boolean exists(LongObjectHashMap<int[]> numbers, long vertex) {
+    int[] natives = numbers.get(Names.home(vertex));
+    return natives != null && Names.index(vertex) < natives.length;
   }
 
   private static int number(LongObjectHashMap<int[]> numbers, long vertex) {

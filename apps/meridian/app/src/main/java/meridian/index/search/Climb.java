@@ -1,5 +1,6 @@
 package meridian.index.search;
 
+import meridian.index.Phantoms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -140,6 +141,7 @@ public final class Climb {
   }
 
   private final Tables tables;
+  private final Phantoms phantoms;
   private final boolean forward;
   private final Scratch scratch;
 
@@ -162,6 +164,7 @@ public final class Climb {
   /** With {@code far}, a climb from one vertex starts in the top, from the labels of its region. */
   Climb(Tables tables, Terminal end, boolean forward, Far.@Nullable Start far, Scratch scratch) {
     this.tables = tables;
+    phantoms = tables.phantoms();
     this.forward = forward;
     this.scratch = scratch;
     this.kept = null;
@@ -173,6 +176,7 @@ public final class Climb {
   Climb(
       Tables tables, KeptClimbs.Kept origin, long bound, Far.@Nullable Start far, Scratch scratch) {
     this.tables = tables;
+    phantoms = tables.phantoms();
     this.forward = true;
     this.scratch = scratch;
     this.kept = origin;
@@ -235,7 +239,7 @@ public final class Climb {
 
   private Step keep(Step step, KeptClimbs.Kept origin) {
     if (!step.rows.open) {
-      Sweep.run(step, forward, keptBound, scratch);
+      settle(step, keptBound);
     }
     origin.offer(step);
     return step;
@@ -276,8 +280,13 @@ public final class Climb {
   /** Settles the top cell, as far as labels below a bound go. */
   public void sweep(long bound) {
     if (kept == null) {
-      Sweep.run(top, forward, bound, scratch);
+      settle(top, bound);
     }
+  }
+
+  private void settle(Step step, long bound) {
+    Sweep.run(step, forward, bound, scratch);
+    phantoms.unreach(step.rows, step.labels);
   }
 
   /** Moves on from a settled cell, unless none of its boundary has a label below the bound. */

@@ -204,7 +204,10 @@ public final class Frontier {
       frame = parent;
     }
     work += VERTEX_WORK;
-    settle(frame, local, label);
+    boolean isPhantom = local >= frame.shape.own() && local < frame.shape.real();
+    if (!isPhantom) {
+      settle(frame, local, label);
+    }
   }
 
   /**

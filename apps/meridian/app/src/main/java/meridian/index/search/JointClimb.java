@@ -38,6 +38,7 @@ final class JointClimb implements Upward {
     }
     Climb.Step step = step(rows, new int[] {0});
     Sweep.run(step, true, Times.NEVER, scratch);
+    tables.phantoms().unreach(step.rows(), step.labels());
     return step.labels();
   }
 

@@ -1,5 +1,7 @@
 package meridian.index.search;
 
+import java.util.function.Supplier;
+import meridian.index.Phantoms;
 import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +31,8 @@ public final class KeptClimbs {
   private static final int FEW_LOOKUPS = 8;
   private static final long SOON_NANOS = 30_000_000;
   private static final int SLOTS = 251;
+
+  private volatile @Nullable Phantoms phantoms;
 
   /** One origin and its steps, each settled as far as the origin's limit. */
   public final class Kept {
@@ -153,5 +157,15 @@ public final class KeptClimbs {
    */
   private boolean take(long bytes) {
     return freeBytes.get() >= 0 && freeBytes.addAndGet(-bytes) >= 0;
+  }
+
+  /** Every climb needs them, so they are kept here too. Threads that race find the same. */
+  public Phantoms phantoms(Supplier<Phantoms> finder) {
+    Phantoms known = phantoms;
+    if (known == null) {
+      known = finder.get();
+      phantoms = known;
+    }
+    return known;
   }
 }

@@ -84,6 +84,7 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
 
     void note(EdgeState edge) {
       if ((edge.closed() || edge.live() != edge.loaded())
+          && !tables.phantoms().endAny(edge.from(), edge.to())
           && tables.standsForSegment(edge.from(), edge.to())) {
         rows.add(new TrafficRow(tables.id(edge.from()), tables.id(edge.to()), edge.weight()));
       }

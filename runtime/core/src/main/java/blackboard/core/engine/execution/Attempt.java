@@ -272,4 +272,11 @@ final class Attempt implements Out {
                 .filter(it -> it.high() == task.high && it.low() == task.low)
                 .anyMatch(it -> retries.has(it.type(), it.high(), it.low(), it.row())));
   }
+
+  @Override
+  public <B> boolean mayEmit(Bag<?, B> bag, B tuple) {
+    var type = (TupleType) bag;
+    return context.joint
+        || !context.isInEarlierTier(type.partitionOf(type.keyOf(tuple), context.partitions));
+  }
 }
