@@ -1,5 +1,9 @@
 package meridian.index;
 
+import blackboard.client.Match;
+import meridian.rules.MeridianInPlaceBehindDoors;
+import meridian.rules.MeridianBehindDoors;
+import meridian.rules.Delivery;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
@@ -51,9 +55,7 @@ public final class MeridianSpace {
    * @throws BadInputException if the space runs another program
    */
   public static Space open(Blackboard cluster, SpaceInfo spec) {
-    Layout layout = Layout.decode(spec.layout());
-    if (Stream.of(Catalog.class, Shape.class, Change.class)
-        .anyMatch(type -> layout.type(type.getSimpleName()).isEmpty())) {
+    if (!isMeridian(spec)) {
       throw new BadInputException(
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
@@ -63,11 +65,17 @@ public final class MeridianSpace {
     return cluster.space(spec.name(), rules(spec));
   }
 
+  public static boolean isMeridian(SpaceInfo spec) {
+    return Stream.of(Catalog.class, Shape.class, Change.class).allMatch(type -> has(spec, type));
+  }
+
   /** Whether a space has Meridian's rules of the last release or later. */
   public static boolean hasRecentRules(SpaceInfo spec) {
-    Layout layout = Layout.decode(spec.layout());
-    return Stream.of(Catalog.class, Shape.class, Change.class, Unloading.class)
-        .allMatch(type -> layout.type(type.getSimpleName()).isPresent());
+    return isMeridian(spec) && has(spec, Unloading.class);
+  }
+
+  private static boolean has(SpaceInfo spec, Class<? extends Record> type) {
+    return Layout.decode(spec.layout()).type(type.getSimpleName()).isPresent();
   }
 
   /**
@@ -165,15 +173,32 @@ public final class MeridianSpace {
         cluster,
         () -> now(cluster, spec),
         seen -> {
-          Program rules = choice.apply(seen);
+          Program chosen = choice.apply(seen);
+          Program rules = behindKeptDoors(chosen, cluster, seen);
           byte[] jar = ProgramJar.of(rules.getClass());
           // A restore on other partitions keeps these rules, but takes their tiers away.
-          boolean addsTiers = !(rules instanceof Meridian) && !hasTiers(seen);
+          boolean addsTiers = !(chosen instanceof Meridian) && !hasTiers(seen);
           if (addsTiers
               || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
             cluster.deployIfUnchanged(seen, jar);
           }
         });
+  }
+
+  /** Maps use the doors that their space once gained, even after a restore has taken their tier. */
+  private static Program behindKeptDoors(Program rules, Blackboard cluster, SpaceInfo spec) {
+    boolean usesDoors =
+        (rules instanceof Meridian || rules instanceof MeridianInPlace)
+            && has(spec, Delivery.class)
+            && cluster
+                .space(spec.name(), rules(spec))
+                .read(Match.of(Catalog.class).at(Catalog.KEY))
+                .filter(served -> served.map() >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS)
+                .isPresent();
+    if (!usesDoors) {
+      return rules;
+    }
+    return rules instanceof Meridian ? new MeridianBehindDoors() : new MeridianInPlaceBehindDoors();
   }
 
   /**

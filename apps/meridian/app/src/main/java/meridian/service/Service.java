@@ -300,7 +300,7 @@ public final class Service implements AutoCloseable {
     index.bounds().ifPresent(box -> status.put("bounds", degrees(box)));
     status.put("warm", link.isWarm());
     options.region().ifPresent(region -> status.put("region", region.toString()));
-    link.cacheWarning().ifPresent(warning -> status.put("warning", warning));
+    link.warning().ifPresent(warning -> status.put("warning", warning));
     status.put("space", space);
     status.put("space_id", view.space().id());
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
@@ -318,7 +318,8 @@ public final class Service implements AutoCloseable {
 
   private CompletableFuture<Response> ready() {
     if (!link.isWarm()) {
-      throw HttpError.unavailable("no graph is loaded, or the cache is still warming up");
+      throw HttpError.unavailable(
+          link.trouble().orElse("no graph is loaded, or the cache is still warming up"));
     }
     // It fails if the service could not even answer from its cache.
     var _ = link.mirror().latest();

@@ -175,6 +175,7 @@ final class SpaceLink implements AutoCloseable {
           || lossCount(old.mirror()) != lossCountAtOpening) {
         forget();
         clocks.join();
+        rulesUpgrade.requireCurrentOrAdmin(spec.get());
         Space space = MeridianSpace.open(cluster, spec.get());
         var cursors = Cursors.of(cluster.client(), space.spec());
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
@@ -290,8 +291,8 @@ final class SpaceLink implements AutoCloseable {
     cacheWarning = Optional.of(warning);
   }
 
-  Optional<String> cacheWarning() {
-    return cacheWarning;
+  Optional<String> warning() {
+    return rulesUpgrade.warning().or(() -> cacheWarning);
   }
 
   /** Null if this service holds the whole map. */
@@ -365,6 +366,11 @@ final class SpaceLink implements AutoCloseable {
   /** Whether the map was last seen to be affected by a {@link DataLoss}. It never waits. */
   boolean needsRebuild() {
     return needsRebuild;
+  }
+
+  /** Why it has no space to serve, if so. */
+  Optional<String> trouble() {
+    return open == null ? Optional.of(trouble) : Optional.empty();
   }
 
   boolean isWarm() {
@@ -541,6 +547,7 @@ final class SpaceLink implements AutoCloseable {
   public void close() {
     closed = true;
     follower.interrupt();
+    rulesUpgrade.close();
     longJobs.close();
     largeWrites.close();
     searchers.close();

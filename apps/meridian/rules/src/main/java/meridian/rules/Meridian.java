@@ -226,6 +226,7 @@ public final class Meridian extends MeridianProgram {
     rules.table(FeedEnd.class, numbers, FeedEnd::feed);
     rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Geography.class, numbers, _ -> Catalog.KEY, Geography::map);
+    rules.table(LacksTurnarounds.class, numbers, _ -> Catalog.KEY, LacksTurnarounds::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     // The rules of 0.6.0 would not see the stranded writes that these have parked.

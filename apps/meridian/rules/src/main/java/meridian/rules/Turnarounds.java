@@ -91,7 +91,8 @@ public final class Turnarounds {
     }
   }
 
-  private static boolean isReserved(Shape home, long one, long other) {
+  /** Whether a loader has kept the place of an edge from one copy of a node to another. */
+  public static boolean isReserved(Shape home, long one, long other) {
     return home.slot(one, other) >= 0
         && home.loaded(one, other) == -1
         && home.loaded(other, one) == -1;

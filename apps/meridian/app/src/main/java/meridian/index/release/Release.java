@@ -72,7 +72,7 @@ public final class Release {
   public static final String SHUTTING_OUT = "shutting out an earlier release";
   private static final String MATCHING = "matching the served map's vertices";
   private static final long CACHE_BYTES = 64 << 20;
-  private static final Duration WAIT = Duration.ofMinutes(2);
+  static final Duration WAIT = Duration.ofMinutes(2);
   private static final int BEAT_SECONDS = 20;
   private static final int ROSTER_PART = 20_000;
 

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.LacksTurnarounds;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import meridian.rules.Geography;
@@ -83,6 +84,7 @@ final class Settlement {
     discardFailures();
     forget(Stranding.Unsettled.class, Stranding.KEY, Stranding.Unsettled::map);
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
+    forget(LacksTurnarounds.class, Catalog.KEY, LacksTurnarounds::map);
     forget(BuildStart.class, Catalog.KEY, BuildStart::map);
     space.remove(Match.of(Unreported.class).at(Catalog.KEY), old.map());
     // Until that row has gone, another loader may have to settle this switch again.
