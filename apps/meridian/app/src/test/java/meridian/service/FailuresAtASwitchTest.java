@@ -187,7 +187,7 @@ class FailuresAtASwitchTest {
     serve(3);
     long cell = firstCell();
     killTheLoaderBeforeItsOrder();
-    space.write(new Change(cell, new Edit.Retimed(-1, new long[1], Times.never(1))));
+    space.write(new Change(cell, new Edit.Retimed(-1, new long[1], Times.of(new int[1]))));
     String first = onlyParkedTask();
     rig.ok("POST /v1/traffic", "1,2,closed");
     space.freshVersion();

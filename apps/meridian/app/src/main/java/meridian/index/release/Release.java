@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.index.MeridianSpace;
 import meridian.rules.Geography;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.index.MeridianSpace;
 import meridian.rules.LacksTurnarounds;
 import java.util.Set;
 import java.util.function.ToLongFunction;
