@@ -230,7 +230,7 @@ class HostTest {
     assertThat(oldClient).endsWith("closed");
     assertThat(oldNode).endsWith("closed");
     assertThat(knock(cluster.node(1), opening(FLOOR), write))
-        .containsExactly(new Envelope.Unread(-6, false, why), new Envelope.Unread(1, false, why));
+        .containsExactly(new Envelope.Barred(7, why), new Envelope.Barred(7, why));
     assertThat(knock(cluster.node(1), hello(7, 4, 1, FLOOR, "node4:1").frame()))
         .containsExactly(new Handshake.Refusal(why));
     cluster.node(4).start();

@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs until its token ends or it is killed, which loses nothing. */
+/** Runs until the cluster bars it or it is killed, which loses nothing. */
 @Command(name = "serve", description = "Serve routes, traffic and the map over HTTP.")
 public final class ServeCommand implements Callable<Integer> {
   private static final int MOST_LEASE_SECONDS =
@@ -152,8 +152,8 @@ public final class ServeCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(service::giveUpTokens));
       System.out.println("Serving on " + service.url());
       throw new IOException(
-          "the cluster no longer accepts this service (%s); start it with a new token"
-              .formatted(service.ownTokenEnded().join()));
+          "the cluster no longer accepts this service (%s); start it with a new token, or on the new release"
+              .formatted(service.barred().join()));
     }
   }
 }

@@ -409,9 +409,9 @@ public final class Service implements AutoCloseable {
     };
   }
 
-  /** Completes, with the reason, once the service's own token has ended and it can serve nobody. */
-  public CompletableFuture<String> ownTokenEnded() {
-    return tokens.map(it -> it.ownTokenEnded).orElseGet(CompletableFuture::new);
+  /** Completes, with the reason, once the service's token has ended or its release is too old. */
+  public CompletableFuture<String> barred() {
+    return tokens.map(it -> it.ownTokenEnded).orElse(link.barred);
   }
 
   /** Accepts no more named tokens, and tells the nodes, so that no revocation waits for it. */

@@ -97,6 +97,10 @@ final class SpaceLink implements AutoCloseable {
   private final @Nullable Regions regions;
   private final CacheFit cacheFit;
   private final RulesUpgrade rulesUpgrade;
+
+  /** Completes with the cluster's reason once it refuses this service for good. */
+  final CompletableFuture<String> barred = new CompletableFuture<>();
+
   final ClusterClock clock;
   final FeedAge feedAge = new FeedAge();
   final TimedWrites timedWrites = new TimedWrites(this);
@@ -160,6 +164,14 @@ final class SpaceLink implements AutoCloseable {
   }
 
   private void refresh() {
+    Optional<String> refusal = cluster.client().whyBarred();
+    if (refusal.isPresent()) {
+      // Its cache would go stale for good, while load balancers and other regions relied on it.
+      forget();
+      report("the cluster no longer accepts this service: " + refusal.get());
+      barred.complete(refusal.get());
+      return;
+    }
     try {
       Optional<SpaceInfo> spec = cluster.find(name);
       // This comes first, since a space whose newer rules were lost serves nobody until it has

@@ -43,7 +43,8 @@ class OpenRecordsTest {
                 Steer.NOTHING,
                 IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
-    assertThat(limit.allowsWriteOf(traffic)).as("a row that passes no door").isEqualTo(isDirect);
+    assertThat(limit.allowsWriteOf(traffic)).isTrue();
+    assertThat(schema.type(Change.class).writeRefusal() == null).as("a row may pass no door").isEqualTo(isDirect);
     assertThat(
             List.of(
                 lift,

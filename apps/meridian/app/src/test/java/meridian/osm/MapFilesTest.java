@@ -1,5 +1,9 @@
 package meridian.osm;
 
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,8 +119,8 @@ class MapFilesTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "3, true", "0, true"})
-  void aPbfFileThatSeemsCutBetweenBlocksGetsAWarning(int relations, boolean warns)
-      throws IOException {
+  void aPbfFileThatSeemsCutGetsAWarningUnlessAChecksumSettlesIt(int relations, boolean warns)
+      throws IOException, NoSuchAlgorithmException {
     var nodes = Osmformat.PrimitiveGroup.newBuilder();
     var last = Osmformat.PrimitiveGroup.newBuilder();
     for (int id = 1; id <= 3; id++) {
@@ -127,8 +131,10 @@ class MapFilesTest {
     var words = Osmformat.StringTable.newBuilder();
     List.of("", "highway", "primary").forEach(it -> words.addS(ByteString.copyFromUtf8(it)));
     Path file = folder.resolve("map.pbf");
+    int lastBlock = 0;
     try (var out = Files.newOutputStream(file)) {
       for (var group : List.of(nodes, Osmformat.PrimitiveGroup.newBuilder().addWays(way), last)) {
+        lastBlock = (int) Files.size(file);
         var block =
             Osmformat.PrimitiveBlock.newBuilder().setStringtable(words).addPrimitivegroup(group);
         FileBlock.newInstance("OSMData", block.build().toByteString(), null)
@@ -138,6 +144,20 @@ class MapFilesTest {
 
     assertThat(OpenStreetMap.read(file, map.notes::add).edgeCount()).isEqualTo(2);
     assertThat(map.notes).filteredOn(it -> it.contains("cut short")).hasSize(warns ? 1 : 0);
+
+    byte[] whole = Files.readAllBytes(file);
+    String sum = HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(whole));
+    Path checksum = folder.resolve("map.pbf.md5");
+    for (String text : List.of(sum + "  latest.osm.pbf\n", "MD5 (latest.osm.pbf) = " + sum)) {
+      Files.writeString(checksum, text);
+      map.notes.clear();
+      OpenStreetMap.read(file, map.notes::add);
+      assertThat(map.notes).noneMatch(it -> it.contains("cut short"));
+    }
+    Files.write(file, Arrays.copyOf(whole, lastBlock));
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContainingAll("checksum", "cut short");
+    Files.writeString(checksum, "<html>Not Found</html>");
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("no MD5 checksum");
   }
 
   @Test

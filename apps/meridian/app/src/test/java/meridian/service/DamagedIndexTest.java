@@ -1,5 +1,8 @@
 package meridian.service;
 
+import meridian.rules.Geography;
+import meridian.graph.TrafficRow;
+import meridian.index.release.Leftovers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -236,12 +239,12 @@ class DamagedIndexTest {
 
   @Test
   void aRepeatOfWhatALostCellTookDoesNotApplyAgain() throws Exception {
-    loadWithPlaces(v -> v);
+    loadWithPlaces(v -> v, Leftovers.IGNORED);
     List<String> requests = List.of("POST /v1/traffic", "POST /v1/speeds?ttl=600");
     String edge = (LENGTH - 1) + "," + LENGTH + ",";
     requests.forEach(it -> rig.ok(it, edge + 11, "Idempotency-Key", "before " + it));
     loseTheLastCell();
-    loadWithPlaces(v -> v);
+    loadWithPlaces(v -> v, Leftovers.IGNORED);
     rig.serve(_ -> {});
     requests.forEach(it -> rig.ok(it, edge + 33, "Idempotency-Key", "after " + it));
     rig.ok("POST /v1/traffic", edge + 22);
@@ -257,13 +260,23 @@ class DamagedIndexTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aMemberInALostCellStaysUnlessTheFileNumbersItsVerticesAfresh(boolean renumbers)
-      throws Exception {
-    loadWithPlaces(v -> v);
+  void whatNamesALostCellStaysOnlyIfNoVertexHasMoved(boolean movesOne) throws Exception {
+    loadWithPlaces(v -> v, Leftovers.IGNORED);
     rig.ok("POST /v1/origins", "depot," + LENGTH + ",");
+    rig.ok("PUT /v1/incidents/works", "{\"edges\":[[%d,%d]]}".formatted(LENGTH, LENGTH - 1));
     loseTheLastCell();
-    loadWithPlaces(v -> renumbers || v == 0 ? v + LENGTH : v);
-    assertThat(Standings.origins(rig.space())).hasSize(renumbers ? 0 : 1);
+    var heard = new HeardLeftovers();
+
+    loadWithPlaces(v -> movesOne && v == LENGTH - 1 ? v + 800 : v, heard);
+
+    rig.serve(_ -> {});
+    int kept = movesOne ? 0 : 1;
+    assertThat(Standings.origins(rig.space())).hasSize(kept);
+    assertThat(rig.changes()).hasSize(kept);
+    assertThat(heard.origins).hasSize(1 - kept);
+    assertThat(heard.traffic).extracting(Leftovers.Left::row)
+        .isEqualTo(movesOne ? List.of(new TrafficRow(LENGTH, LENGTH - 1, TrafficRow.CLOSED)) : List.of());
+    assertThat(rig.space().count(Match.of(Geography.class))).isOne();
   }
 
   private void loseTheLastCell() throws IOException {
@@ -280,10 +293,10 @@ class DamagedIndexTest {
   }
 
   /** The vertices lie on the equator, at the given multiples of about 100 m. */
-  private void loadWithPlaces(IntUnaryOperator place) {
+  private void loadWithPlaces(IntUnaryOperator place, Leftovers leftovers) {
     int[] longitudes = IntStream.range(0, LENGTH).map(v -> 1000 * place.applyAsInt(v)).toArray();
     var places = new Graph.Coordinates(longitudes, new int[LENGTH]);
-    rig.loader(PARTITIONS, _ -> {}).load(chain().withCoordinates(places), List.of(), true);
+    rig.loader(PARTITIONS, _ -> {}).load(chain().withCoordinates(places), List.of(), true, leftovers);
   }
 
   private static Graph chain() {

@@ -1,5 +1,8 @@
 package meridian.service;
 
+import blackboard.client.Deployment;
+import meridian.rules.MeridianWithDoors;
+import meridian.rules.JammedDoors;
 import meridian.rules.Releases;
 import meridian.rules.Times;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,14 +171,8 @@ class FailuresAtASwitchTest {
   @Test
   void norAtADoor() throws Exception {
     serve(16);
-    long cell = firstCell();
     killTheLoaderBeforeItsOrder();
-    var malformed = new Change(cell, new Edit.Traffic(new long[0], new long[0], new int[] {1, 1}));
-    space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
-    String first = onlyParkedTask();
-    rig.ok("POST /v1/traffic", "1,2,closed");
-    space.freshVersion();
-    space.discard(first);
+    withJammedDoors(() -> rig.ok("POST /v1/traffic", "1,2,closed"));
 
     switchRetryAndRelease();
 
@@ -187,7 +184,7 @@ class FailuresAtASwitchTest {
     serve(3);
     long cell = firstCell();
     killTheLoaderBeforeItsOrder();
-    space.write(new Change(cell, new Edit.Retimed(-1, new long[1], Times.of(new int[1]))));
+    space.write(new Change(cell, new Edit.Retimed(-1, new long[1], new Times(new int[1], new long[0]))));
     String first = onlyParkedTask();
     rig.ok("POST /v1/traffic", "1,2,closed");
     space.freshVersion();
@@ -213,7 +210,8 @@ class FailuresAtASwitchTest {
     long[] members = LongStream.rangeClosed(0, 1_000_000).map(it -> Names.vertex(it, 0)).toArray();
     space.write(new Standing(depot.source(), "depot", depot.ids(), members, -1));
     space.write(new Define(new Standing(depot.source(), "depot", new long[] {2}, depot.members(), -1), 0));
-    assertThat(space.freshVersion().parked()).isEqualTo(3);
+    space.freshVersion();
+    assertThat(space.parked(9).tasks()).extracting(it -> it.rule()).containsOnly("report incident", "define origin");
     space.write(depot);
     space.remove(Match.of(Incident.class).at(Catalog.KEY), 1);
 
@@ -227,19 +225,20 @@ class FailuresAtASwitchTest {
   @Test
   void onceALoaderHasLookedARetryStrandsNothing() throws Exception {
     serve(16);
-    long cell = firstCell();
     release(LENGTH, Map.of());
-    var malformed = new Change(cell, new Edit.Traffic(new long[0], new long[0], new int[] {1, 1}));
-    space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
-    String first = onlyParkedTask();
-    rig.ok("POST /v1/traffic", "1,2,closed", "Idempotency-Key", "late");
-    assertThat(space.freshVersion().parked()).isGreaterThan(1);
-    space.discard(first);
+    withJammedDoors(() -> rig.ok("POST /v1/traffic", "1,2,closed", "Idempotency-Key", "late"));
 
     space.retryAll();
 
     assertThat(rig.changes()).containsExactly("[1,2,\"closed\"]");
     rig.ok("GET /v1/route?from=2&to=1", "");
+  }
+
+  private void withJammedDoors(Runnable traffic) {
+    rig.node.client().deploy(FeedRig.SPACE, JammedDoors.class, Deployment.DEFAULT);
+    traffic.run();
+    assertThat(space.freshVersion().parked()).isPositive();
+    rig.node.client().deploy(FeedRig.SPACE, MeridianWithDoors.class, Deployment.DEFAULT);
   }
 
   private String onlyParkedTask() {

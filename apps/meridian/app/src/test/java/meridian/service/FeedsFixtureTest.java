@@ -1,5 +1,22 @@
 package meridian.service;
 
+import blackboard.client.Space;
+import blackboard.client.Mirror;
+import java.util.concurrent.CompletableFuture;
+import meridian.index.release.Leftovers;
+import meridian.index.release.Release;
+import meridian.index.RoadIndex;
+import meridian.cut.Overview;
+import meridian.graph.Pace;
+import meridian.graph.Columns;
+import meridian.graph.StoredParts;
+import meridian.graph.TrafficRow;
+import meridian.rules.LacksTurnarounds;
+import meridian.rules.Geography;
+import meridian.rules.Turnarounds;
+import meridian.rules.Delivery;
+import meridian.rules.Change;
+import meridian.rules.Incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
@@ -161,6 +178,72 @@ class FeedsFixtureTest {
       rig.loader(12, _ -> {}).load(elsewhere, List.of(), true);
       assertThat(rig.changes()).isEmpty();
     }
+  }
+
+  /** The rules of 0.5.0 left such an edge on the list when a release gave its ids to this road. */
+  @Test
+  void norDoesAReleaseCloseAListedEdgeThatWasOpen() throws Exception {
+    try (var rig = new FeedRig(Embedded.start())) {
+      rig.loader(2, _ -> {}).load(town(), List.of(), false);
+      rig.serve(_ -> {});
+      rig.ok("PUT /v1/incidents/works", "{\"edges\":[[2,1]]}");
+      Incident it = rig.space().readAll(Match.of(Incident.class)).getFirst();
+      rig.space().write(new Incident(it.id(), it.name(), new long[] {2, 1, 3, 4}, 0, it.cells(), 1));
+      var heard = new HeardLeftovers();
+
+      rig.loader(2, _ -> {}).load(town(), List.of(), true, heard);
+
+      assertThat(rig.changes()).containsExactly(ROAD_WORKS);
+      assertThat(heard.traffic)
+          .extracting(Leftovers.Left::row)
+          .containsExactly(new TrafficRow(3, 4, TrafficRow.CLOSED));
+    }
+  }
+
+  /** A restriction sends cars from 1 along 2-3-4, and they may turn round at 3 only if they must. */
+  @ParameterizedTest
+  @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
+  void aCarTurnsRoundAtAClosureOnAMapOfAnyRelease(String name) throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + name).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var rig = new FeedRig(Embedded.start())) {
+      Restore.from(
+          fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
+      MeridianSpace.deploy(rig.node.client(), rig.space().spec(), MeridianSpace::rules);
+      rig.node.advance(Duration.ofDays(3650));
+      closeUnnoticed(rig.space(), 3, 4);
+      var adopted = new CompletableFuture<String>();
+
+      rig.serve(line ->
+          Optional.of(line).filter(it -> it.contains("up to date")).ifPresent(adopted::complete));
+      adopted.join();
+
+      String route = "GET /v1/route?from=1&to=5&path=true";
+      assertThat(rig.ok(route, "").path("path")).hasToString("[1,2,3,2,5]");
+      rig.ok("POST /v1/traffic", "3,4,open");
+      assertThat(rig.ok(route, "").path("path").toString()).contains("3,4");
+      assertThat(rig.space().count(Match.of(LacksTurnarounds.class))).isZero();
+      assertThat(rig.space().readAll(Match.of(Geography.class)))
+          .extracting(Geography::digest)
+          .containsExactly(digestOf(town()));
+    }
+  }
+
+  /** As the rules of 0.5.0 did, which opened no way to turn round. */
+  private static void closeUnnoticed(Space space, long from, long to) {
+    try (Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
+      var closure = List.of(new TrafficRow(from, to, TrafficRow.CLOSED));
+      var change = (Change) Release.read(mirror, it -> RoadIndex.of(it).traffic(closure).tuples()).getFirst();
+      space.write(new Delivery(Delivery.doorOf(change.cell()), List.of(change)));
+      for (long tail : Release.read(mirror, it -> RoadIndex.of(it).segment(from, to)).tails()) {
+        space.write(new Turnarounds.DeadEnd(tail, false));
+      }
+    }
+  }
+
+  private static long digestOf(Graph graph) {
+    var parts = StoredParts.of(graph, StoredParts.BLOCK_SIZE, Columns.TEMPORARY);
+    return new Overview(parts, new Pace(_ -> {}, "", 0)).geography(0).digest();
   }
 
   @Test

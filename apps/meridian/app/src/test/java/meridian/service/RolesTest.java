@@ -1,5 +1,9 @@
 package meridian.service;
 
+import meridian.index.MeridianSpace;
+import blackboard.client.Restore;
+import java.util.OptionalInt;
+import java.nio.file.FileSystems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Access;
@@ -280,6 +284,31 @@ class RolesTest {
     stopped.waitFor();
 
     assertThat(access.revoke("brief", Duration.ofMinutes(1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fed-space-5.zip, five", "fed-space-6.zip, six"})
+  void aServiceThatMayNotReplaceOldRulesWaitsForOneThatMay(String fixture, String space)
+      throws Exception {
+    try (var zip = FileSystems.newFileSystem(Path.of(getClass().getResource("/" + fixture).toURI()))) {
+      Restore.from(zip.getPath("backup"), owner, Optional.of(space), OptionalInt.empty());
+    }
+    Path own = folder.resolve(space);
+    Authority.prepareClientFolder(own, Credentials.load(folder.resolve("owner")));
+    Authority.writeToken(own, access.add(space, Role.WRITE, List.of(space)));
+    try (Blackboard feed = Blackboard.connect(node, Optional.of(Credentials.load(own)));
+        var waiting = new Service(feed, space, Service.Options.privately(false), _ -> {})) {
+      var route = HttpRequest.newBuilder(waiting.url().resolve("/v1/route?from=1&to=2")).build();
+      HttpResponse<String> refusal = http.send(route, HttpResponse.BodyHandlers.ofString());
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("admin once");
+
+      MeridianSpace.deploy(owner, owner.find(space).orElseThrow(), MeridianSpace::rules);
+
+      while (http.send(route, HttpResponse.BodyHandlers.discarding()).statusCode() != 200) {
+        Thread.sleep(50);
+      }
+    }
   }
 
   private static int statusAfter(List<Integer> passing, String token, String request)

@@ -141,9 +141,15 @@ final class Clients {
     }
   }
 
-  /** A refusal for good would tell the caller that its data is at fault. */
+  /**
+   * A level never falls, so a client of the last release is barred, and stops saying that it is
+   * ready. An older one may belong to a cluster in which only this node was upgraded, too early.
+   */
   private Envelope shutOut(Envelope call, FormatLevel spoken) {
-    return new Unread(numberOf(call), false, Speaks.refusal(spoken, owner.level()));
+    String why = Speaks.refusal(spoken, owner.level());
+    return Speaks.isAdmitted(spoken, FormatLevel.FLOOR)
+        ? new Envelope.Barred(cluster, why)
+        : new Unread(numberOf(call), false, why);
   }
 
   private static long numberOf(Envelope call) {

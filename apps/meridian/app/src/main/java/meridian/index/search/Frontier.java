@@ -204,10 +204,9 @@ public final class Frontier {
       frame = parent;
     }
     work += VERTEX_WORK;
+    // Only a source or one of the Phantoms is on the root's boundary.
     boolean isPhantom = local >= frame.shape.own() && local < frame.shape.real();
-    if (!isPhantom) {
-      settle(frame, local, label);
-    }
+    settle(frame, local, isPhantom ? new Label(Times.NEVER, frame, local, null) : label);
   }
 
   /**
@@ -265,7 +264,7 @@ public final class Frontier {
   private void follow(Frame frame, int from, int to, int slot, Label label) {
     work += EDGE_WORK;
     long time = label.time + Times.ofEdge(frame.weights[slot]);
-    if (time < frame.times[to] && time < meeting.time) {
+    if (time < frame.times[to] && time < meeting.time && !frame.settled[to]) {
       offer(new Label(time, frame, to, new Edge(label, from)));
     }
   }

@@ -76,6 +76,24 @@ class AtlasTest {
   }
 
   @Test
+  void aSmallBoxShowsEachEdgeThatCrossesItEvenAnAddedOne() {
+    RoadIndex index = load(graph);
+    var added = new TrafficRow(graph.ids()[0], graph.ids()[graph.vertexCount() / 2], 8);
+    index.traffic(List.of(added)).tuples().forEach(space::write);
+    space.runInStages();
+    List<Road> roads = new ArrayList<>(List.of(index.road(added.from(), added.to()).orElseThrow()));
+    for (int edge = 0; edge < graph.edgeCount(); edge += 7) {
+      int weight = graph.weights()[edge];
+      roads.add(new Road(spot(graph.tail(edge)), spot(graph.heads()[edge]), weight, weight));
+    }
+    for (Road road : roads) {
+      int x = (road.from().longitude() + road.to().longitude()) / 2;
+      int y = (road.from().latitude() + road.to().latitude()) / 2;
+      assertThat(index.roads(new Box(x - 2, y - 2, x + 2, y + 2), 100)).contains(road);
+    }
+  }
+
+  @Test
   void aBoxTouchesALineThatCrossesItButNotOneThatPassesItsCorner() {
     Box box = new Box(0, 0, 10, 10);
     assertThat(box.touches(new Located(1, -5, 5), new Located(2, 15, 6))).isTrue();
