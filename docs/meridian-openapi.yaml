@@ -473,7 +473,7 @@ paths:
                   map: { type: boolean, description: Whether the graph came from OpenStreetMap. }
                   warm: { type: boolean }
                   region: { type: string, description: "I/N, if it holds one region." }
-                  warning: { type: string, description: "What to do, if the cache cannot hold its share." }
+                  warning: { type: string, description: "What to do, if the cache cannot hold its share or the rules wait for an upgrade." }
                   space: { type: string }
                   space_id: { type: integer, description: It changes when the space is restored or made again. }
                   clock_ms: { type: integer, description: "The time at this service, in milliseconds since 1970." }

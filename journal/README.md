@@ -186,6 +186,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Wide cells in tiles](wide-cells-in-tiles.md)
 - [Following the top](following-the-top.md)
 - [Slow and new services](slow-and-new-services.md)
+- [A task that knows it is late](a-task-that-knows-it-is-late.md)
+- [Vertices that do not exist](phantom-vertices.md)
 - [A release carries what was said](a-release-carries-what-was-said.md)
 - [One walk through the stops](one-walk-through-the-stops.md)
 - [Directions that a driver can follow](directions-that-can-be-followed.md)

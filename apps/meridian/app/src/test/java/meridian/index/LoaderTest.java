@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Times;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -391,7 +392,7 @@ class LoaderTest {
   void noRouteIsGivenFromARunInWhichATaskFailed() {
     loader("failed").load(road(1), List.of(), false);
     Space space = space("failed");
-    space.write(new Change(1L << 39, new Edit.Lift(0, 0)));
+    space.write(new Change(1L << 39, new Edit.Retimed(0, new long[0], new Times(new int[0], new long[0]))));
     assertThatThrownBy(() -> endToEnd("failed"))
         .isInstanceOf(BlackboardException.class)
         .hasMessageContaining("parked");

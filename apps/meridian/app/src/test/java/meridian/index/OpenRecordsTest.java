@@ -44,7 +44,7 @@ class OpenRecordsTest {
                 IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
     assertThat(limit.allowsWriteOf(traffic)).isTrue();
-    assertThat(schema.type(Change.class).writeRefusal() == null).as("a row may pass no door").isEqualTo(isDirect);
+    assertThat(schema.types()).filteredOn(type -> type.writeRefusal() != null).extracting(TupleType::name).isEqualTo(isDirect ? List.of() : List.of("Change"));
     assertThat(
             List.of(
                 lift,

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Times;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -209,7 +210,7 @@ class RivalLoadersTest {
             if (step.equals(Assembly.BUILDING)) {
               node.client()
                   .space(SPACE, new Meridian())
-                  .write(new Change(1L << 39, new Edit.Lift(0, 0)));
+                  .write(new Change(1L << 39, new Edit.Retimed(0, new long[0], new Times(new int[0], new long[0]))));
             }
           };
       assertThatThrownBy(() -> loader(node, failing).load(road(1), List.of(), false))

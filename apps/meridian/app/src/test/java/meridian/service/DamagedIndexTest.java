@@ -272,7 +272,7 @@ class DamagedIndexTest {
     rig.serve(_ -> {});
     int kept = movesOne ? 0 : 1;
     assertThat(Standings.origins(rig.space())).hasSize(kept);
-    assertThat(rig.changes()).hasSize(kept);
+    assertThat(rig.changes()).filteredOn(row -> row.contains("closed")).hasSize(kept);
     assertThat(heard.origins).hasSize(1 - kept);
     assertThat(heard.traffic).extracting(Leftovers.Left::row)
         .isEqualTo(movesOne ? List.of(new TrafficRow(LENGTH, LENGTH - 1, TrafficRow.CLOSED)) : List.of());

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -136,6 +138,27 @@ class ReleasedSpaceTest {
       assertThat(new String(discard.getInputStream().readAllBytes(), UTF_8))
           .contains("cannot be discarded");
       assertThat(space.freshVersion().parked()).isOne();
+    }
+  }
+
+  /** That release stored a closure as a weight, with nothing beneath it. */
+  @Test
+  void openLiftsAClosureOf010EvenAfterItIsSentAgain() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start()) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      try (Service service = serve(node)) {
+        Matcher closure =
+            Pattern.compile("\\[(\\d+,\\d+),\"closed\"]").matcher(answer(service, "GET /v1/traffic"));
+        assertThat(closure.find()).isTrue();
+        String edge = closure.group(1);
+
+        answer(service, "POST /v1/traffic " + edge + ",closed");
+        answer(service, "POST /v1/traffic " + edge + ",open");
+
+        assertThat(answer(service, "GET /v1/traffic")).doesNotContain("[" + edge + ",");
+      }
     }
   }
 

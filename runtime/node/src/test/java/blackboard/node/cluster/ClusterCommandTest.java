@@ -1,5 +1,6 @@
 package blackboard.node.cluster;
 
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -258,6 +259,47 @@ class ClusterCommandTest {
       autoscaler.join();
     }
     assertThat(released).doesNotExist();
+  }
+
+  @Test
+  void aReleaseThatHasFailedIsGivenUpOnceANewNodeHasTheMachine(@TempDir Path notes)
+      throws IOException, InterruptedException {
+    start(2);
+    Path tried = notes.resolve("tried");
+    Path released = notes.resolve("released");
+    Path mended = notes.resolve("mended");
+    String remove =
+        "--remove-command=echo $BLACKBOARD_NODE >> '%s'; test -e '%s' && echo $BLACKBOARD_NODE >> '%s'"
+            .formatted(tried, mended, released);
+    Runnable reuseAndMend =
+        () -> {
+          cluster.scale(2);
+          // The autoscaler drains the newcomer too, and has tried to release it once it has left.
+          while (!readOrEmpty(tried).contains("3")) {
+            Deadline.sleep(50);
+          }
+          assertThat(mended.toFile().mkdir()).isTrue();
+          while (!readOrEmpty(released).contains("3")) {
+            Deadline.sleep(50);
+          }
+        };
+
+    autoscaleUntil(tried, 1, reuseAndMend, "--min=1", "--max=1", remove);
+
+    assertThat(Files.readAllLines(released)).containsExactly("3");
+  }
+
+  private static String readOrEmpty(Path file) {
+    return Files.exists(file) ? contentOf(file.toFile()) : "";
+  }
+
+  @Test
+  void noNodeTellsFinalizeOfItsReleaseInThePlaceOfOneThatHadItsAddress() {
+    start(1);
+    Member running = cluster.probe().currentMap().members().getFirst();
+    var gone = new Member(running.id() + 1, running.profile(), running.slot() + 1, true, false);
+
+    assertThat(cluster.probe().levels(List.of(running, gone), 10_000)).containsOnlyKeys(running.id());
   }
 
   private void awaitUp(int node, boolean up) {
