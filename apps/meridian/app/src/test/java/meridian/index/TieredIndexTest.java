@@ -1,5 +1,8 @@
 package meridian.index;
 
+import meridian.rules.Delivery;
+import meridian.rules.Change;
+import meridian.rules.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
@@ -81,6 +84,16 @@ class TieredIndexTest {
     return MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
   }
 
+  /** As a service does, it sends traffic through the doors that a space has gained. */
+  private static void change(Trial trial, Space space, Mirror mirror) {
+    RoadIndex index = fresh(mirror);
+    boolean hasDoors = index.catalog().map() >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+    space.write(
+        trial.change(index).stream()
+            .map(it -> hasDoors && it instanceof Change one ? Delivery.of(List.of(one)).getFirst() : it)
+            .toList());
+  }
+
   private static RoadIndex fresh(Mirror mirror) {
     return RoadIndex.of(mirror.fresh(WAIT).join());
   }
@@ -93,7 +106,7 @@ class TieredIndexTest {
           load("trial" + seed, trial.graph, List.copyOf(trial.origins.values()), trial.sizes);
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
         for (int round = 0; round < 8; round++) {
-          space.write(trial.change(fresh(mirror)));
+          change(trial, space, mirror);
           trial.check(fresh(mirror));
         }
       }
@@ -143,7 +156,7 @@ class TieredIndexTest {
       assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
       space.write(late);
       for (int round = 0; round < 8; round++) {
-        space.write(trial.change(fresh(mirror)));
+        change(trial, space, mirror);
         trial.check(fresh(mirror));
       }
       // The retired map is deleted while runs overlap.
@@ -168,7 +181,7 @@ class TieredIndexTest {
       space.write(new Steer(new Steer.Abandon(1)));
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
         for (int round = 0; round < 8; round++) {
-          space.write(trial.change(fresh(mirror)));
+          change(trial, space, mirror);
           trial.check(fresh(mirror));
         }
       }
@@ -191,7 +204,7 @@ class TieredIndexTest {
     assertThat(MeridianSpace.table(space.spec()).tiers()).isEqualTo(3);
     try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
       for (int round = 0; round < 8; round++) {
-        space.write(trial.change(fresh(mirror)));
+        change(trial, space, mirror);
         trial.check(fresh(mirror));
       }
       node.advance(Duration.ofMinutes(12));

@@ -1,5 +1,8 @@
 package meridian.rules;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import blackboard.api.OpenToWriters;
 import java.util.List;
 
@@ -18,6 +21,15 @@ public record Delivery(long door, List<Change> changes) implements OpenToWriters
 
   public static int doorOf(long cell) {
     return FIRST_DOOR + Names.place(cell) / PLACES_TOGETHER % (KEY_END - FIRST_DOOR);
+  }
+
+  /** One for each door that some of these changes must pass. */
+  public static List<Delivery> of(List<Change> changes) {
+    Map<Integer, List<Change>> byDoor = new TreeMap<>();
+    for (Change change : changes) {
+      byDoor.computeIfAbsent(doorOf(change.cell()), _ -> new ArrayList<>()).add(change);
+    }
+    return byDoor.entrySet().stream().map(it -> new Delivery(it.getKey(), it.getValue())).toList();
   }
 
   @Override

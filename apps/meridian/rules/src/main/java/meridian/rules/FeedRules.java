@@ -38,13 +38,7 @@ final class FeedRules {
   }
 
   static Way throughDoors(Bag<Long, Delivery> deliveries) {
-    return (_, sent, out) -> {
-      Map<Integer, List<Change>> byDoor = new TreeMap<>();
-      for (Change change : sent) {
-        byDoor.computeIfAbsent(Delivery.doorOf(change.cell()), _ -> new ArrayList<>()).add(change);
-      }
-      byDoor.forEach((door, some) -> out.emit(deliveries, new Delivery(door, some)));
-    };
+    return (_, sent, out) -> Delivery.of(sent).forEach(it -> out.emit(deliveries, it));
   }
 
   /** For a space that was made without doors, and may have gained them. */

@@ -84,12 +84,6 @@ public final class TrialRuns {
   }
 
   private static List<Record> deliveries(List<Record> changes) {
-    return changes.stream()
-        .map(Change.class::cast)
-        .collect(Collectors.groupingBy(change -> Delivery.doorOf(change.cell())))
-        .entrySet()
-        .stream()
-        .<Record>map(door -> new Delivery(door.getKey(), door.getValue()))
-        .toList();
+    return List.copyOf(Delivery.of(changes.stream().map(Change.class::cast).toList()));
   }
 }
