@@ -1,6 +1,5 @@
 package meridian.cut;
 
-import meridian.rules.Geography;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import meridian.graph.Graph;
 import meridian.graph.GraphParts;
 import meridian.graph.Pace;
 import meridian.graph.TrafficRow;
+import meridian.rules.Geography;
 
 /**
  * What one pass over all blocks learns of a graph: where each block lies, and the few edges that
@@ -28,7 +28,14 @@ public final class Overview {
    * @param hubs each vertex with many edges from it, and their count
    */
   private record Summary(
-      int x, int y, int edges, long hash, long geography, int[] leaving, int[] hubs, List<TrafficRow> sample) {}
+      int x,
+      int y,
+      int edges,
+      long hash,
+      long geography,
+      int[] leaving,
+      int[] hubs,
+      List<TrafficRow> sample) {}
 
   private final GraphParts parts;
   private final int[] x;

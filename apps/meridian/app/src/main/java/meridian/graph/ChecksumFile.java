@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 /** The file {@code NAME.md5}, which the publishers of maps offer beside each download. */
 public final class ChecksumFile {
   /** It comes first in the output of GNU's tool, and last in that of BSD's. */
-  private static final Pattern SUM = Pattern.compile("(?i)\\A\\W*([0-9a-f]{32})\\b|= ?([0-9a-f]{32})\\b");
+  private static final Pattern SUM =
+      Pattern.compile("(?i)\\A\\W*([0-9a-f]{32})\\b|= ?([0-9a-f]{32})\\b");
 
   private ChecksumFile() {}
 
@@ -42,7 +43,8 @@ public final class ChecksumFile {
     try {
       Matcher sum = SUM.matcher(Files.readString(checksum, StandardCharsets.ISO_8859_1));
       if (!sum.find()) {
-        throw new BadInputException(checksum + " holds no MD5 checksum; download it again, or delete it");
+        throw new BadInputException(
+            checksum + " holds no MD5 checksum; download it again, or delete it");
       }
       return sum.group(sum.group(1) != null ? 1 : 2);
     } catch (IOException e) {

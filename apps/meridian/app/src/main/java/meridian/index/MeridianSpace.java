@@ -1,13 +1,10 @@
 package meridian.index;
 
-import blackboard.client.Match;
-import meridian.rules.MeridianInPlaceBehindDoors;
-import meridian.rules.MeridianBehindDoors;
-import meridian.rules.Delivery;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
@@ -24,8 +21,11 @@ import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
+import meridian.rules.Delivery;
 import meridian.rules.Meridian;
+import meridian.rules.MeridianBehindDoors;
 import meridian.rules.MeridianInPlace;
+import meridian.rules.MeridianInPlaceBehindDoors;
 import meridian.rules.MeridianInPlaceWithDoors;
 import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;

@@ -1,14 +1,14 @@
 package meridian.index;
 
-import meridian.rules.Times;
 import java.util.Arrays;
 import meridian.rules.Catalog;
 import meridian.rules.Shape;
+import meridian.rules.Times;
 
 /**
- * The names that handmade rows have given to the far ends of added edges, and that are no
- * vertex's. No cell eliminates such a name, so they are all on the root's boundary. Lookups ignore
- * them and their edges.
+ * The names that handmade rows have given to the far ends of added edges, and that are no vertex's.
+ * No cell eliminates such a name, so they are all on the root's boundary. Lookups ignore them and
+ * their edges.
  */
 public final class Phantoms {
   private final long[] names;

@@ -2,12 +2,12 @@ package meridian.osm;
 
 import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
-import meridian.graph.ChecksumFile;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Locale;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
+import meridian.graph.ChecksumFile;
 import meridian.graph.Columns;
 import meridian.graph.Graph;
 import meridian.graph.HeapMaps;

@@ -32,6 +32,8 @@ final class PbfEnding {
 
   Optional<String> signOfACut() {
     if (!hasRelations) return Optional.of("has no relations");
-    return inLastBlock == fullestBefore || last.getSerializedSize() >= FULL_BYTES ? Optional.of("ends with a full block") : Optional.empty();
+    return inLastBlock == fullestBefore || last.getSerializedSize() >= FULL_BYTES
+        ? Optional.of("ends with a full block")
+        : Optional.empty();
   }
 }

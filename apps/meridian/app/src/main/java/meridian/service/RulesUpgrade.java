@@ -1,15 +1,13 @@
 package meridian.service;
 
-import blackboard.wire.access.Need;
-import org.jspecify.annotations.Nullable;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.FormatChange;
+import blackboard.wire.access.Need;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -17,6 +15,7 @@ import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
 import meridian.index.MissingRowException;
 import meridian.index.release.Adoption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a space this release's rules once its cluster's upgrade is finalized, so that an operator
@@ -99,7 +98,10 @@ final class RulesUpgrade implements AutoCloseable {
         upgrade(spec);
       }
       done = new Seen(spec.id(), spec.layout());
-    } catch (BlackboardException | BadInputException | CompletionException | MissingRowException e) {
+    } catch (BlackboardException
+        | BadInputException
+        | CompletionException
+        | MissingRowException e) {
       if (!Thread.currentThread().isInterrupted()) {
         log.accept("The space is not upgraded yet: " + e.getMessage());
         LockSupport.parkNanos(RETRY.toNanos());

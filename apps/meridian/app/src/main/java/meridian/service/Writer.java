@@ -1,10 +1,10 @@
 package meridian.service;
 
-import blackboard.client.BlackboardException.Reason;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
 import blackboard.client.MirrorView;
 import blackboard.client.Saved;
 import blackboard.web.HttpError;
@@ -352,8 +352,8 @@ final class Writer {
     return (attempt.served() && saved.version() > attempt.safeUntil()
             ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
             : completedFuture(attempt.safeUntil()))
-        .thenCompose(lastRun ->
-            judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun)));
+        .thenCompose(
+            lastRun -> judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun)));
   }
 
   /** A space that has gained doors refuses the changes of the map before, which are too late. */

@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Times;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +59,7 @@ import meridian.rules.Places;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
 import meridian.rules.Steer;
+import meridian.rules.Times;
 import meridian.rules.Weights;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -392,7 +392,8 @@ class LoaderTest {
   void noRouteIsGivenFromARunInWhichATaskFailed() {
     loader("failed").load(road(1), List.of(), false);
     Space space = space("failed");
-    space.write(new Change(1L << 39, new Edit.Retimed(0, new long[0], new Times(new int[0], new long[0]))));
+    space.write(
+        new Change(1L << 39, new Edit.Retimed(0, new long[0], new Times(new int[0], new long[0]))));
     assertThatThrownBy(() -> endToEnd("failed"))
         .isInstanceOf(BlackboardException.class)
         .hasMessageContaining("parked");

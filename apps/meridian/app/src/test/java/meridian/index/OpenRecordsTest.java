@@ -15,7 +15,6 @@ import meridian.rules.Delivery;
 import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
-import meridian.rules.Names;
 import meridian.rules.Steer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,7 +43,10 @@ class OpenRecordsTest {
                 IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
     assertThat(limit.allowsWriteOf(traffic)).isTrue();
-    assertThat(schema.types()).filteredOn(type -> type.writeRefusal() != null).extracting(TupleType::name).isEqualTo(isDirect ? List.of() : List.of("Change"));
+    assertThat(schema.types())
+        .filteredOn(type -> type.writeRefusal() != null)
+        .extracting(TupleType::name)
+        .isEqualTo(isDirect ? List.of() : List.of("Change"));
     assertThat(
             List.of(
                 lift,

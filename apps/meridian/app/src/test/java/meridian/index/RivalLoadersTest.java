@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Times;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +34,7 @@ import meridian.rules.Change;
 import meridian.rules.Edit;
 import meridian.rules.IdPage;
 import meridian.rules.Meridian;
+import meridian.rules.Times;
 import meridian.rules.Weights;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -210,7 +210,10 @@ class RivalLoadersTest {
             if (step.equals(Assembly.BUILDING)) {
               node.client()
                   .space(SPACE, new Meridian())
-                  .write(new Change(1L << 39, new Edit.Retimed(0, new long[0], new Times(new int[0], new long[0]))));
+                  .write(
+                      new Change(
+                          1L << 39,
+                          new Edit.Retimed(0, new long[0], new Times(new int[0], new long[0]))));
             }
           };
       assertThatThrownBy(() -> loader(node, failing).load(road(1), List.of(), false))

@@ -1,8 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Delivery;
-import meridian.rules.Change;
-import meridian.rules.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
@@ -30,6 +27,9 @@ import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.Leftovers;
 import meridian.index.release.ServedGraph;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Delivery;
 import meridian.rules.MeridianInPlace;
 import meridian.rules.Releasing;
 import meridian.rules.Steer;
@@ -90,7 +90,8 @@ class TieredIndexTest {
     boolean hasDoors = index.catalog().map() >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
     space.write(
         trial.change(index).stream()
-            .map(it -> hasDoors && it instanceof Change one ? Delivery.of(List.of(one)).getFirst() : it)
+            .map(it ->
+                hasDoors && it instanceof Change one ? Delivery.of(List.of(one)).getFirst() : it)
             .toList());
   }
 

@@ -1,9 +1,5 @@
 package meridian.osm;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.util.Arrays;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +10,10 @@ import crosby.binary.file.FileBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import meridian.graph.Graph;
 import meridian.graph.StreetMap;
@@ -155,7 +155,8 @@ class MapFilesTest {
       assertThat(map.notes).noneMatch(it -> it.contains("cut short"));
     }
     Files.write(file, Arrays.copyOf(whole, lastBlock));
-    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContainingAll("checksum", "cut short");
+    assertThatThrownBy(() -> OpenStreetMap.read(file))
+        .hasMessageContainingAll("checksum", "cut short");
     Files.writeString(checksum, "<html>Not Found</html>");
     assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("no MD5 checksum");
   }

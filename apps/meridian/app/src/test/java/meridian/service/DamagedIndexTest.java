@@ -1,8 +1,5 @@
 package meridian.service;
 
-import meridian.rules.Geography;
-import meridian.graph.TrafficRow;
-import meridian.index.release.Leftovers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,10 +27,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
+import meridian.index.release.Leftovers;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
+import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -274,8 +274,10 @@ class DamagedIndexTest {
     assertThat(Standings.origins(rig.space())).hasSize(kept);
     assertThat(rig.changes()).filteredOn(row -> row.contains("closed")).hasSize(kept);
     assertThat(heard.origins).hasSize(1 - kept);
-    assertThat(heard.traffic).extracting(Leftovers.Left::row)
-        .isEqualTo(movesOne ? List.of(new TrafficRow(LENGTH, LENGTH - 1, TrafficRow.CLOSED)) : List.of());
+    assertThat(heard.traffic)
+        .extracting(Leftovers.Left::row)
+        .isEqualTo(
+            movesOne ? List.of(new TrafficRow(LENGTH, LENGTH - 1, TrafficRow.CLOSED)) : List.of());
     assertThat(rig.space().count(Match.of(Geography.class))).isOne();
   }
 
@@ -296,7 +298,8 @@ class DamagedIndexTest {
   private void loadWithPlaces(IntUnaryOperator place, Leftovers leftovers) {
     int[] longitudes = IntStream.range(0, LENGTH).map(v -> 1000 * place.applyAsInt(v)).toArray();
     var places = new Graph.Coordinates(longitudes, new int[LENGTH]);
-    rig.loader(PARTITIONS, _ -> {}).load(chain().withCoordinates(places), List.of(), true, leftovers);
+    rig.loader(PARTITIONS, _ -> {})
+        .load(chain().withCoordinates(places), List.of(), true, leftovers);
   }
 
   private static Graph chain() {

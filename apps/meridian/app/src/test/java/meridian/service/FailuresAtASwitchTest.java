@@ -1,15 +1,10 @@
 package meridian.service;
 
-import blackboard.client.Deployment;
-import meridian.rules.MeridianWithDoors;
-import meridian.rules.JammedDoors;
-import meridian.rules.Releases;
-import meridian.rules.Times;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
@@ -34,11 +29,15 @@ import meridian.rules.Delivery;
 import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
+import meridian.rules.JammedDoors;
+import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
 import meridian.rules.Relay;
+import meridian.rules.Releases;
 import meridian.rules.Standing;
 import meridian.rules.Steer;
 import meridian.rules.Switch;
+import meridian.rules.Times;
 import meridian.rules.Unreported;
 import meridian.rules.Weights;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a release could not carry over is reported whole, whatever is retried or retired first. */
 @Timeout(300)
@@ -184,7 +184,8 @@ class FailuresAtASwitchTest {
     serve(3);
     long cell = firstCell();
     killTheLoaderBeforeItsOrder();
-    space.write(new Change(cell, new Edit.Retimed(-1, new long[1], new Times(new int[1], new long[0]))));
+    space.write(
+        new Change(cell, new Edit.Retimed(-1, new long[1], new Times(new int[1], new long[0]))));
     String first = onlyParkedTask();
     rig.ok("POST /v1/traffic", "1,2,closed");
     space.freshVersion();
@@ -209,9 +210,12 @@ class FailuresAtASwitchTest {
     rig.ok("PUT /v1/incidents/new", "{\"edges\":[[3,4]]}");
     long[] members = LongStream.rangeClosed(0, 1_000_000).map(it -> Names.vertex(it, 0)).toArray();
     space.write(new Standing(depot.source(), "depot", depot.ids(), members, -1));
-    space.write(new Define(new Standing(depot.source(), "depot", new long[] {2}, depot.members(), -1), 0));
+    space.write(
+        new Define(new Standing(depot.source(), "depot", new long[] {2}, depot.members(), -1), 0));
     space.freshVersion();
-    assertThat(space.parked(9).tasks()).extracting(it -> it.rule()).containsOnly("report incident", "define origin");
+    assertThat(space.parked(9).tasks())
+        .extracting(it -> it.rule())
+        .containsOnly("report incident", "define origin");
     space.write(depot);
     space.remove(Match.of(Incident.class).at(Catalog.KEY), 1);
 

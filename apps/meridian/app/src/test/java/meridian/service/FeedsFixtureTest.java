@@ -1,27 +1,12 @@
 package meridian.service;
 
-import blackboard.client.Space;
-import blackboard.client.Mirror;
-import java.util.concurrent.CompletableFuture;
-import meridian.index.release.Leftovers;
-import meridian.index.release.Release;
-import meridian.index.RoadIndex;
-import meridian.cut.Overview;
-import meridian.graph.Pace;
-import meridian.graph.Columns;
-import meridian.graph.StoredParts;
-import meridian.graph.TrafficRow;
-import meridian.rules.LacksTurnarounds;
-import meridian.rules.Geography;
-import meridian.rules.Turnarounds;
-import meridian.rules.Delivery;
-import meridian.rules.Change;
-import meridian.rules.Incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
 import blackboard.client.Match;
+import blackboard.client.Mirror;
 import blackboard.client.Restore;
+import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.program.ProgramJar;
 import blackboard.wire.Digests;
@@ -36,14 +21,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.cut.Overview;
+import meridian.graph.Columns;
 import meridian.graph.Graph;
+import meridian.graph.Pace;
+import meridian.graph.StoredParts;
+import meridian.graph.TrafficRow;
 import meridian.index.MeridianSpace;
+import meridian.index.RoadIndex;
+import meridian.index.release.Leftovers;
+import meridian.index.release.Release;
 import meridian.osm.MapText;
 import meridian.rules.BuildStart;
+import meridian.rules.Change;
+import meridian.rules.Delivery;
+import meridian.rules.Geography;
+import meridian.rules.Incident;
+import meridian.rules.LacksTurnarounds;
 import meridian.rules.Releases;
+import meridian.rules.Turnarounds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -188,7 +188,8 @@ class FeedsFixtureTest {
       rig.serve(_ -> {});
       rig.ok("PUT /v1/incidents/works", "{\"edges\":[[2,1]]}");
       Incident it = rig.space().readAll(Match.of(Incident.class)).getFirst();
-      rig.space().write(new Incident(it.id(), it.name(), new long[] {2, 1, 3, 4}, 0, it.cells(), 1));
+      rig.space()
+          .write(new Incident(it.id(), it.name(), new long[] {2, 1, 3, 4}, 0, it.cells(), 1));
       var heard = new HeardLeftovers();
 
       rig.loader(2, _ -> {}).load(town(), List.of(), true, heard);
@@ -200,7 +201,9 @@ class FeedsFixtureTest {
     }
   }
 
-  /** A restriction sends cars from 1 along 2-3-4, and they may turn round at 3 only if they must. */
+  /**
+   * A restriction sends cars from 1 along 2-3-4, and they may turn round at 3 only if they must.
+   */
   @ParameterizedTest
   @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
   void aCarTurnsRoundAtAClosureOnAMapOfAnyRelease(String name) throws Exception {
@@ -233,7 +236,9 @@ class FeedsFixtureTest {
   private static void closeUnnoticed(Space space, long from, long to) {
     try (Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
       var closure = List.of(new TrafficRow(from, to, TrafficRow.CLOSED));
-      var change = (Change) Release.read(mirror, it -> RoadIndex.of(it).traffic(closure).tuples()).getFirst();
+      var change =
+          (Change)
+              Release.read(mirror, it -> RoadIndex.of(it).traffic(closure).tuples()).getFirst();
       space.write(new Delivery(Delivery.doorOf(change.cell()), List.of(change)));
       for (long tail : Release.read(mirror, it -> RoadIndex.of(it).segment(from, to)).tails()) {
         space.write(new Turnarounds.DeadEnd(tail, false));

@@ -1,21 +1,20 @@
 package meridian.service;
 
-import meridian.index.MeridianSpace;
-import blackboard.program.Schema;
-import blackboard.client.Restore;
-import blackboard.client.Backup;
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.client.Backup;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Mirror;
+import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
+import blackboard.program.Schema;
 import blackboard.program.WritersLimit;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,6 +23,7 @@ import meridian.graph.Graph;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.index.Handmade;
+import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.build.CellTree;
 import meridian.index.build.Share;
@@ -67,7 +67,10 @@ class HandmadeTuplesTest {
           assertThat(answers()).isEqualTo(before);
         };
     feed.run();
-    load(16, true, step -> Optional.of(feed).filter(_ -> step.equals("switching")).ifPresent(Runnable::run));
+    load(
+        16,
+        true,
+        step -> Optional.of(feed).filter(_ -> step.equals("switching")).ifPresent(Runnable::run));
 
     assertThat(answers()).isEqualTo(before);
     assertThat(heard.traffic).isEmpty();
@@ -75,7 +78,8 @@ class HandmadeTuplesTest {
 
   private void writeHandmade(SplittableRandom random) {
     Space space = rig.space();
-    WritersLimit limit = Schema.of(MeridianSpace.rules(space.spec()), null).writersLimit().orElseThrow();
+    WritersLimit limit =
+        Schema.of(MeridianSpace.rules(space.spec()), null).writersLimit().orElseThrow();
     try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
       long[] ids =
           random.longs(20, 0, SIDE).map(it -> GridTown.node(it, random.nextInt(SIDE))).toArray();
@@ -85,7 +89,8 @@ class HandmadeTuplesTest {
               view -> {
                 var handmade = new Handmade(RoadIndex.of(view), ids, random.split());
                 Segment road = RoadIndex.of(view).segment(1, 2);
-                return Stream.of(handmade.draw(), handmade.stampedAndReset(road.tails()[0], road.heads()[0]))
+                return Stream.of(
+                        handmade.draw(), handmade.stampedAndReset(road.tails()[0], road.heads()[0]))
                     .flatMap(List::stream)
                     .toList();
               });
@@ -159,12 +164,16 @@ class HandmadeTuplesTest {
   }
 
   private void load(int partitions, boolean tiers, Consumer<String> progress) {
-    Path file = GridTown.of(SIDE, "").restriction("restriction=no_left_turn", "from:w0 via:n14 to:w1013").write(folder);
+    Path file =
+        GridTown.of(SIDE, "")
+            .restriction("restriction=no_left_turn", "from:w0 via:n14 to:w1013")
+            .write(folder);
     Graph town = OpenStreetMap.read(file);
     var parts = StoredParts.of(town, 16, Columns.TEMPORARY);
     rig.loader(partitions, progress)
         .load(
-            new Loader.Job(parts, List.of(), true, heard, Share.ALL, Columns.TEMPORARY, Optional.of(tiers)),
+            new Loader.Job(
+                parts, List.of(), true, heard, Share.ALL, Columns.TEMPORARY, Optional.of(tiers)),
             new CellTree.Sizes(4, 2, 800));
   }
 }

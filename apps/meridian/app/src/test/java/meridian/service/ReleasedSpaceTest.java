@@ -1,7 +1,5 @@
 package meridian.service;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.graph.Dimacs;
 import meridian.graph.Graph;
@@ -150,7 +150,8 @@ class ReleasedSpaceTest {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
       try (Service service = serve(node)) {
         Matcher closure =
-            Pattern.compile("\\[(\\d+,\\d+),\"closed\"]").matcher(answer(service, "GET /v1/traffic"));
+            Pattern.compile("\\[(\\d+,\\d+),\"closed\"]")
+                .matcher(answer(service, "GET /v1/traffic"));
         assertThat(closure.find()).isTrue();
         String edge = closure.group(1);
 

@@ -1,13 +1,10 @@
 package meridian.service;
 
-import meridian.index.MeridianSpace;
-import blackboard.client.Restore;
-import java.util.OptionalInt;
-import java.nio.file.FileSystems;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Access;
 import blackboard.client.Blackboard;
+import blackboard.client.Restore;
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Role;
@@ -18,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import meridian.index.MeridianSpace;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -290,7 +290,8 @@ class RolesTest {
   @CsvSource({"fed-space-5.zip, five", "fed-space-6.zip, six"})
   void aServiceThatMayNotReplaceOldRulesWaitsForOneThatMay(String fixture, String space)
       throws Exception {
-    try (var zip = FileSystems.newFileSystem(Path.of(getClass().getResource("/" + fixture).toURI()))) {
+    try (var zip =
+        FileSystems.newFileSystem(Path.of(getClass().getResource("/" + fixture).toURI()))) {
       Restore.from(zip.getPath("backup"), owner, Optional.of(space), OptionalInt.empty());
     }
     Path own = folder.resolve(space);

@@ -13,11 +13,12 @@ record CellMail(
     Bag<Long, Gates.Receipt> receipts,
     Bag<Long, FarNames.NamesWanted> questions,
     Bag<Long, Turnarounds.DeadEnd> deadEnds,
- Stranding stranding) {
+    Stranding stranding) {
   Consumer<Record> through(Out out) {
     return tuple -> {
       switch (tuple) {
-        case Change change when change.edit() instanceof Edit.Lift -> sendToFarEnd(changes, change, out);
+        case Change change when change.edit() instanceof Edit.Lift ->
+            sendToFarEnd(changes, change, out);
         case Change change -> out.emit(changes, change);
         case Expiry expiry -> out.emit(expiries, expiry);
         case Relay relay -> out.emit(relays, relay);

@@ -1,10 +1,10 @@
 package meridian.rules;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import blackboard.api.OpenToWriters;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One request's changes for the cells behind one door. A cell has only one door, however many

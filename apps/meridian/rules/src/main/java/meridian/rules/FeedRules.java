@@ -6,10 +6,7 @@ import blackboard.api.Out;
 import blackboard.api.Rows;
 import blackboard.api.Rules;
 import blackboard.api.Table;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Applies each {@link Consignment} once (journal/a-kafka-request-is-one-task.md). */
 final class FeedRules {

@@ -82,10 +82,11 @@ final class IncidentRules {
           if (out.retried()) {
             mail.stranding().report(new Stranding.OfHandOver(), out);
           }
-            news.stream()
-                .collect(Collectors.groupingBy(Incident.Carried::id))
-                .forEach((id, some) ->
-                    all.find(id).ifPresent(it -> all.put(follow(it, some, served.get()))));});
+          news.stream()
+              .collect(Collectors.groupingBy(Incident.Carried::id))
+              .forEach((id, some) ->
+                  all.find(id).ifPresent(it -> all.put(follow(it, some, served.get()))));
+        });
     rules
         .rule("narrow incident", narrowings)
         .with(incidents.rows())

@@ -132,7 +132,7 @@ public final class Meridian extends MeridianProgram {
                 .bag(Turnarounds.DeadEnd.class, cells, end -> Names.key(Names.home(end.vertex())))
                 .inOrder()
                 .neverDiscard("routes beside a closure would be wrong without it. Retry it"),
- stranding);
+            stranding);
 
     var index =
         new Releasing.Index(
@@ -161,11 +161,12 @@ public final class Meridian extends MeridianProgram {
           if (out.retried()) {
             reportWrites(waiting, weight, stranding, out);
           }
-            recount(
-                Repair.run(
-                    waiting, shape, weight, clique, notes, mail.through(out), out::scratch, false),
-                recounts,
-                out);});
+          recount(
+              Repair.run(
+                  waiting, shape, weight, clique, notes, mail.through(out), out::scratch, false),
+              recounts,
+              out);
+        });
 
     rules
         .rule(
@@ -238,7 +239,9 @@ public final class Meridian extends MeridianProgram {
   private static void reportWrites(
       List<Change> retried, Slot<Weights> slot, Stranding stranding, Out out) {
     List<Change> written = retried.stream().filter(Change::isWritten).toList();
-    if (!written.isEmpty() && slot.exists() && (slot.get().nextMap() != 0 || slot.get().retired())) {
+    if (!written.isEmpty()
+        && slot.exists()
+        && (slot.get().nextMap() != 0 || slot.get().retired())) {
       stranding.report(new Stranding.OfCell(written.getFirst().cell(), written), out);
     }
   }

@@ -1,9 +1,9 @@
 package meridian.rules;
 
-import java.util.List;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Rules;
+import java.util.List;
 
 /**
  * {@link TieredMeridian} behind a tier of <i>doors</i>, which take all traffic and pass it on once

@@ -502,7 +502,11 @@ public final class Releasing {
         slot.set(weights.handedTo(names));
         Shape cell = shape.get();
         Forwarding.handOver(
-            next, cell, weights, new Annotator(notes, cell), index.mail().through(out).andThen(sent -> reportIfRetried(sent, out)));
+            next,
+            cell,
+            weights,
+            new Annotator(notes, cell),
+            index.mail().through(out).andThen(sent -> reportIfRetried(sent, out)));
       });
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
       slot.set(weights.handedTo(Optional.empty()));

@@ -36,6 +36,7 @@ final class Repair {
   private final List<Edit.Retimed> news = new ArrayList<>();
 
   private final List<int[]> changedEdges = new ArrayList<>();
+
   /** These follow the new boundary, since the parent vouches only for vertices that it has. */
   private final List<Edit.Lift> lifts = new ArrayList<>();
 
@@ -113,7 +114,11 @@ final class Repair {
           cliques.set(child.child(), child.clique());
         }
         case Edit.Lift lift -> lift(lift);
-        case Edit.Members members -> draft().setMembers(members.source(), Arrays.stream(members.vertices()).filter(it -> !shape.lacks(it)).toArray());
+        case Edit.Members members ->
+            draft()
+                .setMembers(
+                    members.source(),
+                    Arrays.stream(members.vertices()).filter(it -> !shape.lacks(it)).toArray());
       }
     }
     boolean retimed = !news.isEmpty() || !changedEdges.isEmpty();

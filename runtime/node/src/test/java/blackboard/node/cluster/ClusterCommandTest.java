@@ -1,8 +1,8 @@
 package blackboard.node.cluster;
 
-import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -299,7 +299,8 @@ class ClusterCommandTest {
     Member running = cluster.probe().currentMap().members().getFirst();
     var gone = new Member(running.id() + 1, running.profile(), running.slot() + 1, true, false);
 
-    assertThat(cluster.probe().levels(List.of(running, gone), 10_000)).containsOnlyKeys(running.id());
+    assertThat(cluster.probe().levels(List.of(running, gone), 10_000))
+        .containsOnlyKeys(running.id());
   }
 
   private void awaitUp(int node, boolean up) {

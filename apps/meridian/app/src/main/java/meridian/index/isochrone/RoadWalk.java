@@ -1,6 +1,5 @@
 package meridian.index.isochrone;
 
-import meridian.index.Phantoms;
 import blackboard.client.BlackboardException;
 import java.util.Arrays;
 import meridian.graph.Copy;
@@ -8,6 +7,7 @@ import meridian.graph.Networks;
 import meridian.index.CellRows;
 import meridian.index.Homes;
 import meridian.index.Nodes;
+import meridian.index.Phantoms;
 import meridian.index.Zones;
 import meridian.index.position.Box;
 import meridian.index.position.Located;

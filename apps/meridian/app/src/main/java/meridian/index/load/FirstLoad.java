@@ -63,7 +63,8 @@ final class FirstLoad implements Depot {
       throw new BadInputException(
           "the graph is not served, because a loss of data was accepted during this load; load it again");
     }
-    uploads.whole(List.of(new BuildStart(0, space.spec().firstVersion()), plan.overview().geography(0)));
+    uploads.whole(
+        List.of(new BuildStart(0, space.spec().firstVersion()), plan.overview().geography(0)));
     tenure.finish(catalog.get());
   }
 

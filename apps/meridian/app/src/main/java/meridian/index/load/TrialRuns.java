@@ -1,9 +1,5 @@
 package meridian.index.load;
 
-import meridian.rules.Delivery;
-import meridian.rules.Change;
-import meridian.index.MeridianSpace;
-import java.util.stream.Collectors;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +8,10 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import meridian.cut.Overview;
 import meridian.graph.TrafficRow;
+import meridian.index.MeridianSpace;
 import meridian.index.traffic.TrafficBatch;
+import meridian.rules.Change;
+import meridian.rules.Delivery;
 
 /**
  * Speeds up some roads and resets them, before the catalog lets anyone see the graph. The nodes

@@ -1,6 +1,5 @@
 package meridian.index.position;
 
-import meridian.index.Phantoms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import meridian.index.EdgeVisitor;
 import meridian.index.Nodes;
+import meridian.index.Phantoms;
 import meridian.index.Road;
 import meridian.index.Tables;
 import meridian.rules.Names;

@@ -1,6 +1,5 @@
 package meridian.index.release;
 
-import java.util.stream.LongStream;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import meridian.graph.Copy;
 import meridian.index.DataLoss;
 import meridian.index.RoadIndex;
@@ -110,17 +110,22 @@ public final class Adoption {
     // A map that has any has them all. At its other spots a sign forbids turning round.
     if (!spots.isEmpty()
         && (spots.stream().noneMatch(OldTurnarounds.Spot::isReserved)
-            || space.readAll(Match.of(LacksTurnarounds.class).at(Catalog.KEY))
+            || space
+                .readAll(Match.of(LacksTurnarounds.class).at(Catalog.KEY))
                 .contains(new LacksTurnarounds(map.map())))) {
       space.write(new LacksTurnarounds(map.map()));
       write(spots.stream().filter(it -> !it.isReserved()).map(Adoption::reservation).toList());
       spots = spots(cells);
     }
     // Traffic may reopen a road between a look and its tuple.
-    Predicate<OldTurnarounds.Spot> isWrong = it -> it.isReserved() && (it.isStranded() || it.isLoose());
+    Predicate<OldTurnarounds.Spot> isWrong =
+        it -> it.isReserved() && (it.isStranded() || it.isLoose());
     for (List<OldTurnarounds.Spot> wrong = spots.stream().filter(isWrong).toList();
         !wrong.isEmpty() && isServedWhole(); ) {
-      write(wrong.stream().<Record>map(it -> new Turnarounds.DeadEnd(it.copy(), it.isStranded())).toList());
+      write(
+          wrong.stream()
+              .<Record>map(it -> new Turnarounds.DeadEnd(it.copy(), it.isStranded()))
+              .toList());
       long[] homes = wrong.stream().mapToLong(it -> Names.home(it.copy())).distinct().toArray();
       wrong = spots(homes).stream().filter(isWrong).toList();
     }
@@ -143,8 +148,7 @@ public final class Adoption {
 
   private boolean isServedWhole() {
     return Release.read(
-        mirror,
-        view -> RoadIndex.of(view).catalog().map() == map.map() && !DataLoss.affects(view));
+        mirror, view -> RoadIndex.of(view).catalog().map() == map.map() && !DataLoss.affects(view));
   }
 
   private List<OldTurnarounds.Spot> spots(long[] cells) {

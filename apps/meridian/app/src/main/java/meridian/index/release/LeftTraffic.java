@@ -1,7 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.Places;
-import meridian.rules.Geography;
 import blackboard.client.MirrorView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,9 +19,11 @@ import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.EdgeState;
 import meridian.rules.Edit;
+import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.LastPlaces;
 import meridian.rules.Names;
+import meridian.rules.Places;
 import meridian.rules.Shape;
 import meridian.rules.Successors;
 import meridian.rules.Weights;
@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class LeftTraffic {
   /** The tables that the view's mirror must follow. */
   static final List<Class<? extends Record>> TABLES =
-      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, LastPlaces.class, Geography.class))
+      Stream.concat(
+              RoadIndex.TABLES.stream(),
+              Stream.of(Annotations.class, LastPlaces.class, Geography.class))
           .toList();
 
   private final MirrorView view;

@@ -1,8 +1,8 @@
 package meridian.index.release;
 
-import meridian.rules.Incident;
 import java.util.List;
 import meridian.graph.TrafficRow;
+import meridian.rules.Incident;
 
 /** Hears of what a release could not carry over to the new map. */
 public interface Leftovers {

@@ -1,7 +1,5 @@
 package meridian.index.release;
 
-import meridian.index.MeridianSpace;
-import meridian.rules.Geography;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -29,6 +27,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
 import meridian.index.DataLoss;
+import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.build.Assembly;
@@ -47,6 +46,7 @@ import meridian.rules.Dismantler;
 import meridian.rules.FeedTime;
 import meridian.rules.Flush;
 import meridian.rules.Gates;
+import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.Names;
 import meridian.rules.Overlap;

@@ -1,7 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.Places;
-import meridian.rules.Geography;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -23,11 +20,13 @@ import meridian.index.Nodes;
 import meridian.index.Tables;
 import meridian.index.load.Upload;
 import meridian.rules.Catalog;
+import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.LastPlaces;
 import meridian.rules.LastPlaces.Spot;
 import meridian.rules.Names;
 import meridian.rules.NextBlocks;
+import meridian.rules.Places;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +43,9 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
     Map<Long, Spot> after = spots(incident, next);
     Set<Long> doubtful = doubtfulIds(incident, before);
     return IncidentBlocks.inParts(incident.ends(), 1).stream()
-        .filter(
-            edge -> LongStream.of(edge).noneMatch(id -> doubtful.contains(id) || areApart(before.get(id), after.get(id))))
+        .filter(edge ->
+            LongStream.of(edge)
+                .noneMatch(id -> doubtful.contains(id) || areApart(before.get(id), after.get(id))))
         .flatMapToLong(Arrays::stream)
         .toArray();
   }
@@ -60,13 +60,15 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
   Set<Long> doubtfulIds(long[] ids) {
     Set<Long> lost = new HashSet<>();
     for (long[] some : IncidentBlocks.inParts(ids, IncidentBlocks.EDGES_AT_ONCE)) {
-      lost.addAll(read(view -> LongStream.of(some).filter(id -> isLost(id, view)).boxed().toList()));
+      lost.addAll(
+          read(view -> LongStream.of(some).filter(id -> isLost(id, view)).boxed().toList()));
     }
     return lost.isEmpty() || read(this::trustsIds) ? Set.of() : lost;
   }
 
   private Set<Long> doubtfulIds(Incident incident, Map<Long, Spot> before) {
-    return doubtfulIds(LongStream.of(incident.ends()).filter(id -> !before.containsKey(id)).toArray());
+    return doubtfulIds(
+        LongStream.of(incident.ends()).filter(id -> !before.containsKey(id)).toArray());
   }
 
   private boolean isLost(long id, MirrorView view) {

@@ -88,7 +88,10 @@ public record ServedGraph(Source source, Graph graph) {
                 }
               });
           for (EdgeState edge : EdgeState.touched(cell.shape(), cell.weights())) {
-            if (edge.loaded() < 0 && edge.live() >= 0 && exists(numbers, edge.from()) && exists(numbers, edge.to())) {
+            if (edge.loaded() < 0
+                && edge.live() >= 0
+                && exists(numbers, edge.from())
+                && exists(numbers, edge.to())) {
               int from = number(numbers, edge.from());
               int to = number(numbers, edge.to());
               edges.add(from, to, edge.live());

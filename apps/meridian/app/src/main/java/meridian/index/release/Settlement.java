@@ -1,13 +1,5 @@
 package meridian.index.release;
 
-import meridian.index.MeridianSpace;
-import meridian.rules.LacksTurnarounds;
-import java.util.Set;
-import java.util.function.ToLongFunction;
-import meridian.rules.Geography;
-import meridian.rules.FarNames;
-import meridian.rules.Chore;
-import meridian.rules.Stranding;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -15,24 +7,32 @@ import blackboard.client.Parked;
 import blackboard.client.Space;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
+import meridian.rules.Chore;
 import meridian.rules.Define;
 import meridian.rules.Delivery;
 import meridian.rules.Erase;
+import meridian.rules.FarNames;
+import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
+import meridian.rules.LacksTurnarounds;
 import meridian.rules.Relay;
 import meridian.rules.Roster;
 import meridian.rules.Standing;
+import meridian.rules.Stranding;
 import meridian.rules.Unreported;
 
 /**

@@ -42,8 +42,8 @@ record StrayEdges(Space space, Mirror mirror, Catalog served) {
         }
       }
       if (!strays.isEmpty()) {
-        strays.forEach(
-            edge -> leftovers.traffic(Leftovers.Left.of(incident, edge, Leftovers.Reason.ID_IN_DOUBT)));
+        strays.forEach(edge ->
+            leftovers.traffic(Leftovers.Left.of(incident, edge, Leftovers.Reason.ID_IN_DOUBT)));
         leftovers.save();
         space.write(
             new Incident.Narrowing(

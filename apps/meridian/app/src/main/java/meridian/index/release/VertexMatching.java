@@ -65,8 +65,15 @@ final class VertexMatching {
 
   private int nativeCount;
 
-  /** @param hasSamePlaces whether both maps are known to have the same ids in the same places */
-  VertexMatching(GraphParts graph, Stream<Places> oldCells, boolean hasSamePlaces, Columns columns, Pace pace) {
+  /**
+   * @param hasSamePlaces whether both maps are known to have the same ids in the same places
+   */
+  VertexMatching(
+      GraphParts graph,
+      Stream<Places> oldCells,
+      boolean hasSamePlaces,
+      Columns columns,
+      Pace pace) {
     this.hasSamePlaces = hasSamePlaces;
     this.graph = graph;
     int count = graph.vertexCount();

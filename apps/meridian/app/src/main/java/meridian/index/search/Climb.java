@@ -1,12 +1,12 @@
 package meridian.index.search;
 
-import meridian.index.Phantoms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import meridian.index.CellRows;
+import meridian.index.Phantoms;
 import meridian.index.Tables;
 import meridian.index.region.Far;
 import meridian.rules.Names;

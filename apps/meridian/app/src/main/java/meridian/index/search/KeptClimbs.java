@@ -1,13 +1,13 @@
 package meridian.index.search;
 
-import java.util.function.Supplier;
-import meridian.index.Phantoms;
 import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import meridian.index.Phantoms;
 import meridian.index.Tables;
 import meridian.index.Zones;
 import meridian.rules.Names;
