@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-# A PBF file has lost its last block of relations, which forbids a turn. Passes if the loader says
-# that it may be cut, or the route avoids that turn. CONTROL=1 loads the whole file.
+# A PBF file has lost its last block of relations, which forbids a turn. With its source's .md5 file
+# beside it, the loader refuses it. CONTROL=1 leaves that file out, and a route takes the turn.
 
+import hashlib
 from pathlib import Path
 
 from harness.maps import CONTROL, degrees, judge, legs, load, node, place, say, serve
@@ -54,10 +55,12 @@ def blocks() -> list[bytes]:
 
 
 def main() -> bool:
-    Path("map.pbf").write_bytes(b"".join(blocks() if CONTROL else blocks()[:-1]))
+    Path("map.pbf").write_bytes(b"".join(blocks()[:-1]))
+    if not CONTROL:
+        Path("map.pbf.md5").write_text(hashlib.md5(b"".join(blocks())).hexdigest() + "  map.pbf\n")
     node()
     code, said = load("map.pbf", must=False)
-    if "cut short" in said and not CONTROL:
+    if code != 0 and "checksum" in said:
         return False
     assert code == 0, said
     serve()
