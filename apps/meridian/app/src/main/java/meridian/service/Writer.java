@@ -342,9 +342,10 @@ final class Writer {
                 })
                 .whenComplete((_, _) -> open.budget().endDraft(batch.newEdges()));
     return saving
-        .handle((saved, failure) ->
-            failure == null ? conclude(attempt, judged, saved) : goOnIfShutOut(attempt, failure))
-        .thenCompose(outcome -> outcome);
+        .thenApply(Optional::of)
+        .exceptionallyCompose(failure -> nothingIfShutOut(attempt, failure))
+        .thenCompose(saved ->
+            saved.isPresent() ? conclude(attempt, judged, saved.get()) : writeAfter(attempt.map()));
   }
 
   private CompletableFuture<Outcome> conclude(
@@ -357,14 +358,14 @@ final class Writer {
   }
 
   /** A space that has gained doors refuses the changes of the map before, which are too late. */
-  private CompletableFuture<Outcome> goOnIfShutOut(Attempt attempt, Throwable failure) {
+  private CompletableFuture<Optional<Saved>> nothingIfShutOut(Attempt attempt, Throwable failure) {
     if (Doors.exist(open, attempt.map()) || !Recall.isFor(Reason.FORBIDDEN, failure)) {
       return failedFuture(failure);
     }
     return (attempt.served()
             ? servedMapNow().thenApply(map -> map != attempt.map())
             : completedFuture(true))
-        .thenCompose(isLate -> isLate ? writeAfter(attempt.map()) : failedFuture(failure));
+        .thenCompose(isLate -> isLate ? completedFuture(Optional.empty()) : failedFuture(failure));
   }
 
   private CompletableFuture<Saved> save(
