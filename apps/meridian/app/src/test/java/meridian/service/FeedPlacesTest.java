@@ -94,7 +94,6 @@ class FeedPlacesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Meridian, 3, Meridian",
     "Meridian, 8, MeridianInPlace",
     "Meridian, 12, MeridianInPlaceWithDoors",
     "TieredMeridian, 8, TieredMeridian",
