@@ -135,6 +135,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Takes and leases that lose nothing](takes-that-lose-nothing.md)
 - [Handing a taken tuple over, or putting it back as it was](handing-over.md)
 - [Tuples in doubt](tuples-in-doubt.md)
+- [Untangling the client and `program`](untangling-the-client.md)
 - [Repeats and stale requests](repeats-and-stale-requests.md)
 - [A key without its home](a-key-without-its-home.md)
 - [Searching by a field without holding up tasks](searching-by-field.md)

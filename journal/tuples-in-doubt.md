@@ -41,9 +41,19 @@ A take without a key stores and removes one more small row, in entries that it h
 Tuples in doubt take the room that they took before, and about 60 bytes more, until someone settles them.
 A program that exits without `close()` would have left its last take in doubt, so the client has a shutdown hook that waits for confirmations.
 
+The cost was measured only on a machine at a load of 80 to 105, so these show sizes at best. Three nodes served 64 takers of single tuples, in three pairs of runs:
+
+| | 0.6.0 | With this |
+|---|---|---|
+| Takes a second, without a key | 21,800, 16,900, 8,000 | 17,500, 15,800, 3,900 |
+| With a key | 14,700, 7,400, 6,800 | 10,700, 6,900, 3,300 |
+| One HTTP client's write and take, in ms | 8.9, 14.1, 13.7 | 9.9, 15.6, 15.2 |
+
+It was slower in every pair, by 6% to 51%. An HTTP caller that stays connected and idle acknowledges up to 40 ms late, and its take holds its key and snapshots for that long.
+
 A backup that begins while keyed takes are under way lists those. In a space that was restored into another count of partitions, a repeat's confirmation may miss them, so they stay listed.
 
 ## Tests
 
 `TuplesInDoubtTest` and `LateReturnsAcrossDeploysTest` script the cases. In the simulator's storms a third of the random workloads have takers that vanish and an operator who returns some of their tuples (`VanishingTakers`).
-The checker of promise 1 accepts a missing tuple only if its taker vanished and it is listed.
+The checker of promise 1 accepts a missing tuple only if its taker vanished and it is listed. With the listing of keyed takes and the late log taken out, 4 of the first 49 seeds failed. With them, 1,200 passed.

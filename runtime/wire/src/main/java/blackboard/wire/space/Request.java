@@ -501,7 +501,7 @@ public sealed interface Request {
 
   /**
    * To the leader: for how many milliseconds, at least, no deploy has changed where a tuple
-   * belongs. Gets {@link Reply.Counted}.
+   * belongs. Gets {@link Reply.Counted}. Only the last release's clients ask.
    */
   record GetKeysAge() implements Request {}
 
