@@ -48,7 +48,8 @@ final class LevelAudit {
       return;
     }
     world.coverage().count("levels: an entry was held to " + allowed);
-    if (entry[0] != allowed.number()) {
+    // As in the last release, a revival that precedes every other entry names no level.
+if (entry[0] < FormatLevel.UNNAMED.number() || entry[0] > allowed.number()) {
       fail("an entry of format " + entry[0]);
     }
     var in = new Input(entry);

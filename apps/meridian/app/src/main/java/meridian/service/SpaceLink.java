@@ -354,7 +354,6 @@ final class SpaceLink implements AutoCloseable {
 
   /** This also keeps the rows cached that each run's first lookup needs for its own check. */
   private CompletableFuture<?> checkForLoss(Open now) {
-
     return now.mirror()
         .latest()
         .compute(view -> {
@@ -362,9 +361,7 @@ final class SpaceLink implements AutoCloseable {
           return DataLoss.missingStart(view);
         })
         .thenCompose(rows ->
-            !rows.isEmpty()
-                ? now.space().async().write(rows).thenApply(_ -> true)
-                : CompletableFuture.completedFuture(true));
+            rows.isEmpty() ? CompletableFuture.completedFuture(true) : now.space().async().write(rows).thenApply(_ -> true));
   }
 
   private Open opened() {
