@@ -49,7 +49,7 @@ final class LevelAudit {
     }
     world.coverage().count("levels: an entry was held to " + allowed);
     // As in the last release, a revival that precedes every other entry names no level.
-if (entry[0] < FormatLevel.UNNAMED.number() || entry[0] > allowed.number()) {
+    if (entry[0] < FormatLevel.UNNAMED.number() || entry[0] > allowed.number()) {
       fail("an entry of format " + entry[0]);
     }
     var in = new Input(entry);

@@ -361,7 +361,9 @@ final class SpaceLink implements AutoCloseable {
           return DataLoss.missingStart(view);
         })
         .thenCompose(rows ->
-            rows.isEmpty() ? CompletableFuture.completedFuture(true) : now.space().async().write(rows).thenApply(_ -> true));
+            rows.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : now.space().async().write(rows).thenApply(_ -> true));
   }
 
   private Open opened() {
