@@ -40,8 +40,8 @@ class OsrmClientsTest {
           "onto Église Road",
           "You have arrived at your 1st destination",
           "Head west on Église Road",
-          "onto North Road",
-          "take the 3rd exit onto East Road (B1)",
+          "Turn left onto Down Street",
+          "take the 2nd exit onto East Road (B1)",
           "Make a U-turn");
 
   @TempDir static Path site;
