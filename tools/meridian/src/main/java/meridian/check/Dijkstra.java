@@ -20,6 +20,8 @@ public final class Dijkstra {
   /** A map's times hold this once for each zone that the route crosses. */
   static final long PER_CROSSING = 1L << 52;
 
+  private static final int GUARDED_TURN = -2;
+
   private record Entry(long time, int vertex) implements Comparable<Entry> {
     @Override
     public int compareTo(Entry other) {
@@ -30,7 +32,7 @@ public final class Dijkstra {
   private final int[] firstArc;
   private final int[] ends;
 
-  /** Each arc's edge in the graph, -1 for one that is always free, or {@link SplitMap#CROSSING}. */
+  /** Each arc's edge in the graph, -1 for one that is always free, {@link #GUARDED_TURN} or {@link SplitMap#CROSSING}. */
   private final int[] edges;
 
   /** The arcs that are free while their edge is closed, and else absent. */
@@ -90,8 +92,11 @@ public final class Dijkstra {
         search.turnarounds.set(arc);
         to = split.ahead(tail).stream().mapToInt(map::vertexOf).findAny().orElse(to);
       }
+      int from = node.applyAsInt(tail);
       search.edges[arc] =
-          weight == SplitMap.CROSSING ? weight : map.edge(node.applyAsInt(tail), to);
+          weight == SplitMap.CROSSING
+              ? weight
+              : from == to && weight > 0 ? GUARDED_TURN : map.edge(from, to);
     }
     return search;
   }
@@ -129,7 +134,7 @@ public final class Dijkstra {
       }
       for (int arc = firstArc[vertex]; arc < firstArc[vertex + 1]; arc++) {
         int edge = edges[arc];
-        long weight = edge >= 0 ? weights[edge] : edge == SplitMap.CROSSING ? PER_CROSSING : 0;
+        long weight = edge >= 0 ? weights[edge] : withinNode(edge);
         if (turnarounds.get(arc)) {
           weight = weight < 0 ? 0 : -1;
         }
@@ -140,6 +145,14 @@ public final class Dijkstra {
       }
     }
     return -1;
+  }
+
+  private static long withinNode(int kind) {
+    return switch (kind) {
+      case SplitMap.CROSSING -> PER_CROSSING;
+      case GUARDED_TURN -> SplitMap.GUARDED_TURN_MILLIS;
+      default -> 0;
+    };
   }
 
   private void reach(int vertex, long time, int parent, PriorityQueue<Entry> queue) {

@@ -133,6 +133,10 @@ public final class GraphHistory implements TrafficHistory {
           if (move < 0 && facesClosure(split, copy, vertices.get(i - 1))) {
             move = split.edge(split.turnaround(copy), vertices.get(i));
           }
+          if (move < 0 && split.guardedTurn(copy) >= 0) {
+            move = split.edge(split.guardedTurn(copy), vertices.get(i));
+            time += SplitMap.GUARDED_TURN_MILLIS;
+          }
           if (move < 0) {
             return "the path takes %d->%d where a car may not".formatted(path[i - 1], path[i]);
           }

@@ -25,6 +25,9 @@ import org.locationtech.jts.index.strtree.STRtree;
  * the arithmetic that puts a position on one segment.
  */
 final class NearbyRoads {
+  private static final double ON_MOTORWAY_METRES = 25;
+  private static final double OFF_MOTORWAY_METRES = 1000;
+
   private final Graph map;
   private final Map<Answer.Asked, Queue<Integer>> edgesByPosition = new HashMap<>();
 
@@ -58,8 +61,17 @@ final class NearbyRoads {
     }
   }
 
-  /** The nearest point of the edges that pass a test. */
+  /** Where a place stops among the edges that pass a test: off a motorway, unless it is on one. */
   Optional<Snap> snap(Answer.Asked position, IntPredicate edges) {
+    Optional<Snap> nearest = nearest(position, edges);
+    return nearest
+        .filter(point -> point.metres() > ON_MOTORWAY_METRES)
+        .flatMap(_ -> nearest(position, edges.and(edge -> street(edge).kind() != Street.Kind.MOTORWAY)))
+        .filter(point -> point.metres() <= OFF_MOTORWAY_METRES)
+        .or(() -> nearest);
+  }
+
+  private Optional<Snap> nearest(Answer.Asked position, IntPredicate edges) {
     var projection = new Projection(position.longitude(), position.latitude());
     return Objects.requireNonNull(edgesByPosition.get(position)).stream()
         .filter(edge -> isOnGround(edge) && edges.test(edge))
@@ -68,10 +80,13 @@ final class NearbyRoads {
   }
 
   private boolean isOnGround(int edge) {
+    return !street(edge).is(Street.TUNNEL | Street.FERRY);
+  }
+
+  private Street street(int edge) {
     StreetMap streets = Objects.requireNonNull(map.streets());
     int owner = streets.owners()[edge];
-    Street street = streets.ways().get(Math.max(owner, ~owner)).street();
-    return (street.traits() & (Street.TUNNEL | Street.FERRY)) == 0;
+    return streets.ways().get(Math.max(owner, ~owner)).street();
   }
 
   private Located spot(int node) {

@@ -56,6 +56,14 @@ public record SplitMap(Graph graph, int[] firstVertex) {
     return headsOf(vertex, weight -> weight == TURNAROUND).findAny().orElse(-1);
   }
 
+  /** The copy at which a car goes on once it has paid for turning round, or -1. */
+  public int guardedTurn(int vertex) {
+    return headsOf(vertex, weight -> weight == GUARDED_TURN_MILLIS)
+        .filter(head -> Copy.id(graph.ids(), head) == Copy.id(graph.ids(), vertex))
+        .findAny()
+        .orElse(-1);
+  }
+
   /** The id of the node ahead of a copy that has a {@link #turnaround}, if it may go there. */
   public OptionalLong ahead(int vertex) {
     int outside = headsOf(vertex, weight -> weight == CROSSING).findAny().orElse(vertex);
