@@ -32,7 +32,10 @@ public final class Dijkstra {
   private final int[] firstArc;
   private final int[] ends;
 
-  /** Each arc's edge in the graph, -1 for one that is always free, {@link #GUARDED_TURN} or {@link SplitMap#CROSSING}. */
+  /**
+   * Each arc's edge in the graph, -1 for one that is always free, {@link #GUARDED_TURN} or {@link
+   * SplitMap#CROSSING}.
+   */
   private final int[] edges;
 
   /** The arcs that are free while their edge is closed, and else absent. */

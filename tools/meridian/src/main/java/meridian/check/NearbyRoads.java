@@ -66,7 +66,8 @@ final class NearbyRoads {
     Optional<Snap> nearest = nearest(position, edges);
     return nearest
         .filter(point -> point.metres() > ON_MOTORWAY_METRES)
-        .flatMap(_ -> nearest(position, edges.and(edge -> street(edge).kind() != Street.Kind.MOTORWAY)))
+        .flatMap(
+            _ -> nearest(position, edges.and(edge -> street(edge).kind() != Street.Kind.MOTORWAY)))
         .filter(point -> point.metres() <= OFF_MOTORWAY_METRES)
         .or(() -> nearest);
   }

@@ -53,7 +53,9 @@ class MapCheckTest {
   void knowsWhatTurningRoundOnAMainRoadTakes(@TempDir Path folder) {
     var map = new MapText().node(5, 2, 1, "").node(6, 3, 1, "");
     IntStream.rangeClosed(1, 3).forEach(id -> map.node(id, id, 0, ""));
-    map.way(1, "highway=primary", 1, 2).way(2, "highway=primary", 2, 3).way(3, "highway=road", 2, 5);
+    map.way(1, "highway=primary", 1, 2)
+        .way(2, "highway=primary", 2, 3)
+        .way(3, "highway=road", 2, 5);
     map.node(4, 4, 0, "").way(4, "highway=primary,oneway=yes", 6, 3, 4);
     map.restriction("restriction=no_left_turn", "from:w1 via:n2 to:w3");
     history = new GraphHistory(map.read(folder));
@@ -66,7 +68,9 @@ class MapCheckTest {
   @Test
   void knowsThatAHouseIsNotOnTheMotorwayBesideIt(@TempDir Path folder) {
     var map = new MapText().node(1, 1, 0, "").node(2, 4, 0, "").node(3, 4, 1, "").node(4, 1, 1, "");
-    history = new GraphHistory(map.way(1, "highway=road", 4, 1, 2).way(2, "highway=motorway", 2, 3, 4).read(folder));
+    history =
+        new GraphHistory(
+            map.way(1, "highway=road", 4, 1, 2).way(2, "highway=motorway", 2, 3, 4).read(folder));
     history.add(1, history.edge(1, 2), 12_000);
     assertThat(fault(700, 77.8, 7000, 1, 2)).isEmpty();
     assertThat(fault(900, 100.1, 7000, 1, 2)).contains("did not snap");
