@@ -51,3 +51,6 @@ A start or a verdict waits while a replica in sync does not answer, which lasts 
 I first meant to confirm the leader after each read. Before is what counts: all that the reader knows is older than the census.
 
 A broker that takes all others for dead, and is then cut off, cannot be told from the last one alive, unless another broker answers too. A client that reaches only it can commit nothing either.
+
+`tools/kafka/bench.py --records 3000000` ran twice on each build, in turn, on a machine at load 45 to 60. `kafka in` moved 507,000 and 282,000 records a second on 0.6.0, and 456,000 and 283,000 with the census and [listed marks](bugs/restored-reader-lacks-earlier-program.md).
+The connector took 8.6 and 7.6 µs a record, against 7.6 and 8.1. The nodes took 8 to 14% more, but also 6 to 20% more in `kafka out`, which neither change touches. So this does not show what the lists cost.

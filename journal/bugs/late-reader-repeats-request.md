@@ -12,3 +12,5 @@
 | `kafka-replay-reopens-road` | It killed the reader at its first POST, which saves a witness. | `closure_outlasts_successor` kills it at the first with rows. It also closes the road without waiting to see the row. |
 | `kafka-successor-goes-back` | The same. | `successor_splits_backlog`, with the same map and records, and a fresh route after each request. |
 | `known-K19` | It expected readers to go on in a topic that was made anew. They must stop until their group is reset. | `stale_broker` has the same brokers and six paused readers. It requires that stop, no record before the reset, and each once after it. |
+
+On 0.5.0 the first two replacements fail, with the faults that their scripts showed there.
