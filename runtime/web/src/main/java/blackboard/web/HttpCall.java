@@ -5,6 +5,7 @@ import blackboard.wire.access.Need;
 import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -232,6 +233,18 @@ public final class HttpCall {
    */
   public boolean isInDoubt() {
     return caller.isInDoubt();
+  }
+
+  public boolean isOnItsThread() {
+    return caller.channel().eventLoop().inEventLoop();
+  }
+
+  /** Runs a task on the connection's thread, once that has been round its sockets again. */
+  public Executor afterNextRound() {
+    EventLoop thread = caller.channel().eventLoop();
+    return task -> {
+      var _ = thread.schedule(task, 0, TimeUnit.NANOSECONDS);
+    };
   }
 
   public byte[] body() {

@@ -6,6 +6,7 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -32,12 +33,21 @@ final class Admission {
   /** A half-done search holds the rows of its cells, which the cache may have let go. */
   private static final int SEARCH_BYTES = 32 << 10;
 
+  private static final HttpError CROWDED =
+      HttpError.busy(
+          "this service has more requests than it can answer; retry soon, or run another");
+
+  /** A future would wrap the error anew for each refusal, with a stack trace. */
+  private static final CompletionException CROWDED_IN_LINE = new CompletionException(CROWDED);
+
   private final Account memory;
   private final Charge forCluster;
   private final Charge forRows;
   private final AtomicInteger waiting = new AtomicInteger();
   private final ThreadLocal<Crowding> crowding =
       ThreadLocal.withInitial(() -> new Crowding(System::nanoTime));
+  private final ThreadLocal<LookupLine> lines =
+      ThreadLocal.withInitial(() -> new LookupLine(System::nanoTime));
 
   Admission(Account memory) {
     this.memory = memory;
@@ -103,14 +113,40 @@ final class Admission {
     return charged;
   }
 
-  <T> CompletableFuture<T> admit(HttpCall call, Supplier<CompletableFuture<T>> request) {
-    boolean atOnce = call.query("stale").isPresent() && call.query("min_run").isEmpty();
-    Crowding thread = crowding.get();
-    boolean writes = call.body().length > 0;
-    if (writes ? thread.isTooManyToWrite(call.executor()) : thread.isTooMany(call.executor())) {
-      throw HttpError.busy(
-          "this service has more requests than it can answer; retry soon, or run another");
+  /** Starts a lookup, in its turn among its thread's. */
+  <T> CompletableFuture<T> admit(HttpCall call, Supplier<CompletableFuture<T>> lookup) {
+    LookupLine line = lines.get();
+    if (!call.isOnItsThread() || line.hasTurn(call.executor())) return start(call, lookup);
+    var turn = new CompletableFuture<Boolean>();
+    line.join(new Turn(call, turn), call.afterNextRound());
+    return turn.thenCompose(_ -> start(call, lookup));
+  }
+
+  private record Turn(HttpCall call, CompletableFuture<Boolean> come) implements LookupLine.Waiter {
+    @Override
+    public boolean hasLeft() {
+      return call.isGivenUp();
     }
+
+    @Override
+    public void start() {
+      come.complete(true);
+    }
+
+    @Override
+    public void refuse() {
+      come.completeExceptionally(CROWDED_IN_LINE);
+    }
+  }
+
+  /** Starts a change, which waits for no lookup. */
+  <T> CompletableFuture<T> admitChange(HttpCall call, Supplier<CompletableFuture<T>> change) {
+    if (crowding.get().isTooMany(call.executor())) throw CROWDED;
+    return start(call, change);
+  }
+
+  private <T> CompletableFuture<T> start(HttpCall call, Supplier<CompletableFuture<T>> request) {
+    boolean atOnce = call.query("stale").isPresent() && call.query("min_run").isEmpty();
     Charge charge = atOnce ? forRows : forCluster;
     long inputBytes = inputBytes(call);
     if (!atOnce) requireRoom(charge);
@@ -123,7 +159,6 @@ final class Admission {
           result.whenComplete((_, _) -> {
             charge.add(-bytes);
             waiting.decrementAndGet();
-            if (writes) thread.writeEnded();
           });
     }
     return result;

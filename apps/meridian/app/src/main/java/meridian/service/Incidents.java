@@ -73,7 +73,7 @@ final class Incidents {
 
   private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
     Writer.Saver saver = (space, tuples) -> link.timedWrites.save(call, space, tuples);
-    return link.admit(
+    return link.admitChange(
         call,
         () ->
             link.write(call, Traffic.isLarge(call), translator, saver).thenApply(Origins::receipt));

@@ -108,7 +108,7 @@ final class Origins implements AutoCloseable {
   /** It starts from a fresh run, so that it knows the vertices of a map that was just released. */
   private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
     Mirror mirror = link.mirror();
-    return link.admit(
+    return link.admitChange(
         call,
         () ->
             mirror

@@ -34,7 +34,7 @@ final class Searchers implements AutoCloseable {
   private volatile LongFunction<CompletableFuture<MirrorView>> laterRun =
       _ -> new CompletableFuture<>();
 
-  /** When all are busy the caller searches after all, so that its {@link Crowding} sees that. */
+  /** When all are busy the caller searches after all, so that its {@link LookupLine} sees that. */
   Searchers(int count, Admission admission) {
     this.admission = admission;
     threads =

@@ -439,7 +439,7 @@ final class SpaceLink implements AutoCloseable {
 
   /** Runs a large job for a writer, on the latest run. */
   <T> CompletableFuture<T> prepareWrites(HttpCall call, Function<MirrorView, T> body) {
-    return admit(call, () -> largeWrites.run(call, mirror().latest(), body));
+    return admitChange(call, () -> largeWrites.run(call, mirror().latest(), body));
   }
 
   String clusterId() {
@@ -545,7 +545,11 @@ final class SpaceLink implements AutoCloseable {
     return admit(call, () -> view(call).thenCompose(view -> longJobs.run(call, view, body)));
   }
 
-  /** Starts a request unless too many are waiting already. */
+  <T> CompletableFuture<T> admitChange(HttpCall call, Supplier<CompletableFuture<T>> change) {
+    return admission.admitChange(call, change);
+  }
+
+  /** Starts a lookup unless too many are waiting already. */
   <T> CompletableFuture<T> admit(HttpCall call, Supplier<CompletableFuture<T>> request) {
     return admission.admit(call, request);
   }

@@ -187,7 +187,7 @@ final class Traffic {
       Writer.Translator translator,
       Writer.Saver how,
       Consumer<Writer.Outcome> onSaved) {
-    return link.admit(
+    return link.admitChange(
         call,
         () ->
             write(call, translator, SentAt.bound(call, how))

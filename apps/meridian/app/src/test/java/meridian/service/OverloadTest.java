@@ -39,22 +39,6 @@ class OverloadTest {
   }
 
   @Test
-  void aRushOfWritesCostsWritesAndNoLookup() {
-    for (int round = 0; round < 3; round++) {
-      List<Runnable> afterRound = new ArrayList<>();
-      int refusedWrites = 0;
-      for (int i = 0; i < 1000; i++) {
-        crowding.writeEnded();
-        nanos += Crowding.LONG_ROUND_NANOS / 100;
-        assertThat(crowding.isTooMany(afterRound::add)).isFalse();
-        refusedWrites += crowding.isTooManyToWrite(afterRound::add) ? 1 : 0;
-      }
-      afterRound.forEach(Runnable::run);
-      assertThat(refusedWrites > 0).isEqualTo(round > 0);
-    }
-  }
-
-  @Test
   void aFewClientsAreNeverRefusedByASlowMachine() {
     for (int i = 0; i < 3; i++) {
       assertThat(round(Crowding.ALWAYS_SERVED, Crowding.LONG_ROUND_NANOS))
