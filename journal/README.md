@@ -90,6 +90,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 ## Memory and overload
 
+- [A line of lookups](a-line-of-lookups.md)
 - [One account of bytes, and back-pressure on rules](memory-account.md)
 - [Merges that span several entries](owed-merges.md)
 - [Room for loans](room-for-loans.md)
