@@ -33,12 +33,12 @@ final class Admission {
   /** A half-done search holds the rows of its cells, which the cache may have let go. */
   private static final int SEARCH_BYTES = 32 << 10;
 
-  private static final HttpError CROWDED =
+  private final HttpError crowded =
       HttpError.busy(
           "this service has more requests than it can answer; retry soon, or run another");
 
   /** A future would wrap the error anew for each refusal, with a stack trace. */
-  private static final CompletionException CROWDED_IN_LINE = new CompletionException(CROWDED);
+  private final CompletionException crowdedInLine = new CompletionException(crowded);
 
   private final Account memory;
   private final Charge forCluster;
@@ -118,11 +118,11 @@ final class Admission {
     LookupLine line = lines.get();
     if (!call.isOnItsThread() || line.hasTurn(call.executor())) return start(call, lookup);
     var turn = new CompletableFuture<Boolean>();
-    line.join(new Turn(call, turn), call.afterNextRound());
+    line.join(new Turn(call, turn, crowdedInLine), call.afterNextRound());
     return turn.thenCompose(_ -> start(call, lookup));
   }
 
-  private record Turn(HttpCall call, CompletableFuture<Boolean> come) implements LookupLine.Waiter {
+  private record Turn(HttpCall call, CompletableFuture<Boolean> come, Throwable refusal) implements LookupLine.Waiter {
     @Override
     public boolean hasLeft() {
       return call.isGivenUp();
@@ -135,13 +135,13 @@ final class Admission {
 
     @Override
     public void refuse() {
-      come.completeExceptionally(CROWDED_IN_LINE);
+      come.completeExceptionally(refusal);
     }
   }
 
   /** Starts a change, which waits for no lookup. */
   <T> CompletableFuture<T> admitChange(HttpCall call, Supplier<CompletableFuture<T>> change) {
-    if (crowding.get().isTooMany(call.executor())) throw CROWDED;
+    if (crowding.get().isTooMany(call.executor())) throw crowded;
     return start(call, change);
   }
 
