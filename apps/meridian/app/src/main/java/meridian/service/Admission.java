@@ -122,7 +122,8 @@ final class Admission {
     return turn.thenCompose(_ -> start(call, lookup));
   }
 
-  private record Turn(HttpCall call, CompletableFuture<Boolean> come, Throwable refusal) implements LookupLine.Waiter {
+  private record Turn(HttpCall call, CompletableFuture<Boolean> come, Throwable refusal)
+      implements LookupLine.Waiter {
     @Override
     public boolean hasLeft() {
       return call.isGivenUp();
