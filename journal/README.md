@@ -238,6 +238,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The last check of 0.5.0](last-check-of-0.5.md)
 - [The last check of 0.6.0](last-check-of-0.6.md)
 - [Rehearsing the last check](rehearsing-the-last-check.md)
+- [Scripts that gave no verdict](retired-scripts.md)
 - [A check from outside](outside-check.md)
 - [The outside check of 0.3.0](outside-check-of-0.3.md)
 - [What the outside check lacked](outside-check-additions.md)

@@ -17,6 +17,8 @@ The plan was to mark such maps and answer 409 in place of "unreachable". That wo
 So the map is mended where it lies. After the rules are replaced, a service with `admin` reads the nodes that have copies. `OldTurnarounds` finds each copy in the middle of a two-way road that can only drive on.
 If the map has no edge back at any of them, it is from 0.5.0 or before, and gets them. Those that are shut although the road ahead is closed are then opened, by the tuple that a cell would have sent. No lookup knows of any of this.
 
+On Utrecht, a map that 0.5.0 had loaded got 56 such edges, in about 3 s on a busy machine. The loader of 0.6.0 makes 55. I did not trace the difference.
+
 The stored map does not say why a copy has no edge back. So on a map of 0.5.0, a car also turns round in mid-road where a `no_u_turn` forbids it, if the road just ahead is closed.
 
 `FeedsFixtureTest.aCarTurnsRoundAtAClosureOnAMapOfAnyRelease` tests maps that 0.5.0 and 0.6.0 loaded.

@@ -18,4 +18,6 @@ A service of this release that is barred lets go of its map, leaves its region a
 
 A client of 0.5.0 is still only refused. Its cluster may be sound, with one node upgraded too early.
 
-`HostTest` checks the node's answer.
+That alone left a service of 0.6.0 listed as up, since it goes on telling its peers of its last run. So at level 7 they greet it again with a version that it refuses.
+
+`HostTest` checks the node's answer, and `PeerTest` the greeting.

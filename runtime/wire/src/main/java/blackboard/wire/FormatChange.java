@@ -24,6 +24,8 @@ public enum FormatChange {
   REFUSED_WRITES(7),
   /** A retried tuple has a mark, of which its task can learn. */
   RETRY_MARKS(7),
+  /** Regional services greet each other in a way that a shut-out one refuses. */
+  NEW_GREETING_OF_SERVICES(7),
   /** A task may ask whether a tuple's tier is open to it. */
   ASKING_BEFORE_EMITS(7),
   /** A completion announces its outputs to their partitions before it is saved. */

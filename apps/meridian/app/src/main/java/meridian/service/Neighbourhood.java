@@ -140,8 +140,8 @@ final class Neighbourhood implements Territory.Neighbours {
   }
 
   /** On the network's thread, ten times a second. */
-  void tick() {
-    peers.forEach(peer -> peer.tick(listed && isReady(peer)));
+  void tick(int version) {
+    peers.forEach(peer -> peer.tick(listed && isReady(peer), version));
     if (probe.isDone() && runs.isOverdue()) {
       long nanos = System.nanoTime();
       probe = mirror.fresh(PROBE_WAIT).thenRun(() -> runs.clusterWorked(nanos));
@@ -168,7 +168,7 @@ final class Neighbourhood implements Territory.Neighbours {
   }
 
   boolean welcomes(Talk.Hello hello) {
-    return hello.version() == Talk.VERSION
+    return (hello.version() == Talk.VERSION || hello.version() == Talk.VERSION - 1)
         && hello.to() == token
         && peers.stream().anyMatch(peer -> peer.outpost.token() == hello.from());
   }

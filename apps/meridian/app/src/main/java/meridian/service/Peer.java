@@ -49,6 +49,7 @@ final class Peer implements Network.Receiver {
 
   private Network.@Nullable Connection connection;
   private int silentTicks;
+  private int greetedAs;
   private volatile long upNanos;
   private volatile boolean up;
   private boolean closed;
@@ -130,14 +131,18 @@ final class Peer implements Network.Receiver {
   }
 
   /** Connects, and notices silence. Call it ten times a second. */
-  void tick(boolean mayConnect) {
+  void tick(boolean mayConnect, int version) {
     long now = network.nanos();
     if (connection == null && mayConnect && !closed) {
       silentTicks = 0;
       connection = network.connect(outpost.address(), this);
-      connection.send(Talk.CODEC.encode(new Talk.Hello(Talk.VERSION, ownToken, outpost.token())));
+      greetedAs = 0;
     } else if (++silentTicks > (up ? SILENCE_TICKS : GREETING_TICKS)) {
       drop();
+    }
+    if (connection != null && greetedAs != version) {
+      greetedAs = version;
+      connection.send(Talk.CODEC.encode(new Talk.Hello(version, ownToken, outpost.token())));
     }
     List<Question> late =
         open.values().stream().takeWhile(each -> now - each.nanos > ANSWER_NANOS).toList();

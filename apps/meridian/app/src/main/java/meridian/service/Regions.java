@@ -138,11 +138,11 @@ final class Regions implements AutoCloseable {
   }
 
   private void tick() {
-    neighbours()
-        .ifPresent(all -> {
-          answering.announce(all.runs.newestRun());
-          all.tick();
-        });
+    Joined now = joined;
+    if (now != null) {
+      answering.announce(now.neighbours.runs.newestRun());
+      now.neighbours.tick(Talk.versionAt(now.client.level()));
+    }
     network.schedule(TICK_MILLIS, this::tick);
   }
 

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import blackboard.wire.FormatChange;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import java.util.Optional;
 import meridian.index.region.Errand;
@@ -8,8 +10,13 @@ import meridian.index.region.Errand;
 sealed interface Talk {
   Codec<Talk> CODEC = Codec.of(Talk.class);
 
-  /** Raised with any change to these frames, or to how regions are drawn. */
-  int VERSION = 2;
+  /** Raised with any change to these frames, or to how regions are drawn, and with each level. */
+  int VERSION = 3;
+
+  /** A service of the last release knows no later version, so it is down once it is shut out. */
+  static int versionAt(FormatLevel level) {
+    return level.has(FormatChange.NEW_GREETING_OF_SERVICES) ? VERSION : VERSION - 1;
+  }
 
   /** The asker's first frame, with the tokens under which their space lists them both. */
   record Hello(int version, long from, long to) implements Talk {}

@@ -1,0 +1,15 @@
+# Scripts that gave no verdict
+
+## Clusters and maps
+
+Each of these gave no verdict in [the last check of 0.6.0](last-check-of-0.6.md).
+
+| Script | What stands for it |
+|---|---|
+| `known-K28` | It cannot arise. It needs the loader of 0.4.0, which skipped no map numbers after a loss, and a node now refuses every process from before 0.6.0. That loaders skip them is tested by `MapNumbersTest`, and under a running service by `LostClusterTest.theReleaseAfterALostOneGetsNeitherItsNumberNorItsCells`. |
+| `known-K30` | It cannot arise, for the same reason: it needs the `restore` of 0.4.0. Its control, a restore by this release, is `DamagedIndexTest.aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss`. |
+| `finalize-trusts-node-at-old-address` | It can arise, with a node of 0.6.0. No test covered the command's own question, so `ClusterCommandTest.noNodeTellsFinalizeOfItsReleaseInThePlaceOfOneThatHadItsAddress` is new. `FinalizerTest` shows that a node without an answer stops the command. |
+| `autoscale-removes-live-machine` | It can arise. The test that its fix names had been replaced by one in which the machine is shared from the start. `ClusterCommandTest.aReleaseThatHasFailedIsGivenUpOnceANewNodeHasTheMachine` is new, and has the script's order: the command fails, a node joins there, and the command works again. |
+| `old-closure-stays` | It can arise. `ReleasedSpaceTest.openLiftsAClosureOf010EvenAfterItIsSentAgain` is new. It takes the script's steps on a space that the real 0.1.0 left, and does not accept a warning in place of the fix. |
+| `origins-kill-service` | It only ran out of time, and held when it was run again. `SmallServiceTest.aLargeOpenCellIsNotHeldForEachPlaceOriginOrSearch` has its case in every run of the tests. |
+| `old-map-reach-gets-500` | The same. `RegionsTest`, in `beginAgainAtALaterRun`, makes another region miss the run every time, where the script had to race for it. It tests the cause, and not a reach set on a map of 0.4.0. |
