@@ -266,31 +266,23 @@ class ClusterCommandTest {
       throws IOException, InterruptedException {
     start(2);
     Path tried = notes.resolve("tried");
-    Path released = notes.resolve("released");
-    Path mended = notes.resolve("mended");
+    // Each call holds the autoscaler up until the test has had its turn, and then fails.
     String remove =
-        "--remove-command=echo $BLACKBOARD_NODE >> '%s'; test -e '%s' && echo $BLACKBOARD_NODE >> '%s'"
-            .formatted(tried, mended, released);
-    Runnable reuseAndMend =
+        "--remove-command=cd '%s'; echo >> tried; while [ -e tried ] && ! rmdir turn 2>/dev/null; do sleep 0.1; done; false"
+            .formatted(notes);
+    Runnable reuse =
         () -> {
           cluster.scale(2);
-          // The autoscaler drains the newcomer too, and has tried to release it once it has left.
-          while (!readOrEmpty(tried).contains("3")) {
+          assertThat(notes.resolve("turn").toFile().mkdir()).isTrue();
+          while (contentOf(tried.toFile()).length() < 2) {
             Deadline.sleep(50);
           }
-          assertThat(mended.toFile().mkdir()).isTrue();
-          while (!readOrEmpty(released).contains("3")) {
-            Deadline.sleep(50);
-          }
+          int members = cluster.probe().currentMap().members().size();
+          assertThat(notes.resolve("turn").toFile().mkdir()).isTrue();
+          assertThat(members).as("the next call is for the newcomer, once it has left too").isOne();
         };
 
-    autoscaleUntil(tried, 1, reuseAndMend, "--min=1", "--max=1", remove);
-
-    assertThat(Files.readAllLines(released)).containsExactly("3");
-  }
-
-  private static String readOrEmpty(Path file) {
-    return Files.exists(file) ? contentOf(file.toFile()) : "";
+    autoscaleUntil(tried, 1, reuse, "--min=1", "--max=1", remove);
   }
 
   @Test
