@@ -1,18 +1,15 @@
 package meridian.service;
 
-import blackboard.wire.FormatLevel;
-import blackboard.wire.Network;
-import blackboard.net.Fatal;
-import blackboard.net.Address;
-import blackboard.net.Listener;
-import blackboard.net.NioNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import blackboard.net.Address;
+import blackboard.net.Fatal;
+import blackboard.net.Listener;
+import blackboard.net.NioNetwork;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Network;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import meridian.rules.Outpost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
