@@ -205,7 +205,7 @@ class FullNodeTest {
   @Test
   void knownIssueASmallNodeRefusesARestartedLeadersEntriesThatWouldFit() {
     missAndMeetARestartedLeader(5);
-    assertThatThrownBy(() -> missAndMeetARestartedLeader(40)).hasMessageContaining("no leader");
+    assertThatThrownBy(() -> missAndMeetARestartedLeader(40)).hasMessageContainingAll("Refused", "is not available", "leader");
   }
 
   private static void missAndMeetARestartedLeader(int boxes) {

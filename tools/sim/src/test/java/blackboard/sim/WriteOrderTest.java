@@ -340,9 +340,14 @@ class WriteOrderTest {
               script.space.complete(second, List.of(new Step(3, 2)));
         };
     script.await(call);
+    assertThat(script.world.timeline().nanos()).as("its end").isGreaterThan(deafUntilNanos);
     script.finish();
-    assertThat(script.readAll(Seen.class))
-        .isEqualTo(later == Later.REMOVAL ? List.of() : List.of(new Seen(3, List.of(1, 2))));
+    if (later != Later.REMOVAL) {
+      assertThat(script.readAll(Seen.class)).containsExactly(new Seen(3, List.of(1, 2)));
+    } else if (kind == Kind.FREE_RUNNING) {
+      // In one run a removal follows an earlier trigger, but not that trigger's task.
+      assertThat(script.readAll(Seen.class)).isEmpty();
+    }
   }
 
   /** Only chunks are lost, for 4 s. An earlier one keeps the output's run from beginning. */

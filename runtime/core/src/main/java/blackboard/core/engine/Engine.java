@@ -405,7 +405,7 @@ public final class Engine {
       if (searches) {
         matcher.paused.searchSome();
       }
-      return searches || dozers.anyDue();
+      return searches || dozers.anyToWake();
     }
     task = intake.addNext();
     if (task != null) {
@@ -454,7 +454,7 @@ public final class Engine {
         || (mayRunTasks()
             && (matcher.isRebuilding()
                 || overflow.hasWork()
-                || dozers.anyDue()
+                || dozers.anyToWake()
                 || agenda.readyCount() > 0
                 || crowds.anyStirred()
                 || matcher.paused.isSearching()
@@ -485,6 +485,7 @@ public final class Engine {
     }
     startRounds();
     intake.addAll();
+    dozers.endSweeps();
     turns.wakeCrowds();
     if (!matcher.isRebuilding()) {
       fences.release(this::owesMerges);
@@ -521,7 +522,7 @@ public final class Engine {
     if (!mayStartTasks && !owesMerges()) {
       return Activity.NONE;
     }
-    if (hasWork() || rounds.taskCount() > 0) {
+    if (hasWork() || rounds.taskCount() > 0 || (mayRunTasks() && dozers.anyDue())) {
       return Activity.TASKS;
     }
     if (throttle.lacksRoom() || hasNoRoomForTasks()) {
@@ -587,7 +588,9 @@ public final class Engine {
 
   /** When a batch is due to start or call off a round, or to lend to one. */
   public long nextRoundMillis() {
-    return Math.min(rounds.nextBatchMillis(), reservations.nextBatchMillis());
+    return Math.min(
+        rounds.nextBatchMillis(),
+        Math.min(reservations.nextBatchMillis(), dozers.nextBatchMillis()));
   }
 
   public long backlog() {

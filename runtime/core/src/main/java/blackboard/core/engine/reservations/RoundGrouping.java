@@ -104,6 +104,9 @@ final class RoundGrouping {
     gatherHeads();
     List<Kind> idle = worthStarting(underWay);
     var loads = new ArrayList<Load>();
+    if (waitsForAnswers && idle.isEmpty() && underWay.isEmpty()) {
+      loads.add(loneRound(gathering.firstEntry().getKey()));
+    }
     int rounds = underWay.size() + idle.size();
     waitsForRoom =
         budget.refusesAny(() -> idle.forEach(it -> oneRound(it, rounds).ifPresent(loads::add)));
@@ -117,8 +120,7 @@ final class RoundGrouping {
 
   /**
    * Once room is short, none goes to rounds that would only wait for a lost partition. A widened
-   * round starts even so, since its tasks part only when it is called off. So does a leader's only
-   * one, which tells what it waits for.
+   * round starts even so, since its tasks part only when it is called off.
    */
   private List<Kind> worthStarting(Set<Kind> underWay) {
     List<Kind> idle = gathering.keySet().stream().filter(it -> !underWay.contains(it)).toList();
@@ -128,9 +130,18 @@ final class RoundGrouping {
     List<Kind> hopeful =
         idle.stream().filter(it -> it.manner != Manner.ANY || !isAnyUnreachable(it)).toList();
     waitsForAnswers = hopeful.size() < idle.size();
-    return waitsForAnswers && hopeful.isEmpty() && underWay.isEmpty()
-        ? idle.subList(0, 1)
-        : hopeful;
+    return hopeful;
+  }
+
+  /**
+   * A leader's only round tells what it waits for. It takes no room from those that can go on,
+   * since an owner makes one task's grant wait if it must.
+   */
+  private Load loneRound(Kind kind) {
+    Task task = waitingFor(kind).remove();
+    escorted.remove(task);
+    count--;
+    return new Load(kind, List.of(task), () -> {});
   }
 
   private boolean isAnyUnreachable(Kind kind) {

@@ -284,15 +284,24 @@ public final class Lanes {
     for (int rule = hasSidings ? STRICT_RULES : ANY_RULE;
         rule < (hasSidings ? ruleCount : 0);
         rule++) {
-      Lane lane = lanes.get(new Name(high, low, rule));
-      if (lane != null
-          && lane.tasks.stream()
-              .takeWhile(task -> task.waiting().laneAge < number)
-              .anyMatch(task -> task.since() <= number)) {
+      if (hasTaskSince(lanes.get(new Name(high, low, rule)), number)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The same for the tasks that no back-pressure holds up. */
+  boolean awaitsRoundSince(long high, long low, long number) {
+    Lane lane = lanes.get(new Name(high, low, ANY_RULE));
+    return lane != null && !lane.hasPaused && hasTaskSince(lane, number);
+  }
+
+  private static boolean hasTaskSince(@Nullable Lane lane, long number) {
+    return lane != null
+        && lane.tasks.stream()
+            .takeWhile(task -> task.waiting().laneAge < number)
+            .anyMatch(task -> task.since() <= number);
   }
 
   private boolean joinIfOpen(Task task) {

@@ -8,6 +8,7 @@ import blackboard.core.engine.tuples.TupleOverheads;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -20,6 +21,12 @@ public final class UnindexedWaiters {
   /** In {@link Blocked}, a dozer waits on its trigger's key, under this type. */
   private static final int NO_TYPE = Integer.MIN_VALUE;
 
+  /** A lane in which nothing has begun to doze for so long may be waiting for a lost partition. */
+  private static final long STUCK_MILLIS = 2000;
+
+  /** It is for the tasks from before this {@link Context#newNumber}. */
+  private record Sweep(long number, long movedMillis) {}
+
   private final Context context;
   private final Agenda agenda;
   private final Blocked blocked;
@@ -30,6 +37,12 @@ public final class UnindexedWaiters {
 
   /** For each key with dozers, the {@link #changeCount} when its first began to. Lowest first. */
   private final SequencedMap<Spot, Long> keys = new LinkedHashMap<>();
+
+  /**
+   * The keys that are due, but whose younger tasks are still being tried. Waking the older ones now
+   * would put them ahead again, and the youngest might never get a turn.
+   */
+  private final Map<Spot, Sweep> sweeps = new LinkedHashMap<>();
 
   private long changeCount;
 
@@ -75,7 +88,8 @@ public final class UnindexedWaiters {
     task.missedRounds = 0;
     task.hadTurn = false;
     blocked.add(task);
-    if (keys.putIfAbsent(key, changeCount) == null) {
+    if (sweeps.computeIfPresent(key, (_, it) -> new Sweep(it.number, context.clockMillis)) == null
+        && keys.putIfAbsent(key, changeCount) == null) {
       memory.addDozingKeys(1);
     }
     return true;
@@ -90,7 +104,7 @@ public final class UnindexedWaiters {
 
   /** Hears of a key of this partition that no task waits on any longer. */
   public void forget(Spot spot) {
-    if (spot.type() == NO_TYPE && keys.remove(spot) != null) {
+    if (spot.type() == NO_TYPE && (keys.remove(spot) != null || sweeps.remove(spot) != null)) {
       memory.addDozingKeys(-1);
       if (keys.isEmpty()) {
         watchedTypes.clear();
@@ -100,16 +114,47 @@ public final class UnindexedWaiters {
 
   /** Whether any may have become able to fire. */
   public boolean anyDue() {
+    return !sweeps.isEmpty() || anyToWake();
+  }
+
+  public boolean anyToWake() {
     return !keys.isEmpty() && keys.firstEntry().getValue() < changeCount;
   }
 
   /** Wakes the key that has been due longest. They get half of a busy partition's turns. */
   public void wakeInTurn(boolean isIdle) {
-    if (anyDue() && (isIdle || --tasksUntilTurn < 0)) {
+    if (anyToWake() && (isIdle || --tasksUntilTurn < 0)) {
       int before = agenda.readyCount();
-      wakeIfDue(keys.firstEntry().getKey());
+      Spot key = keys.firstEntry().getKey();
+      if (agenda.lanes.awaitsRoundSince(key.high(), key.low(), context.nextNumber)) {
+        keys.remove(key);
+        sweeps.put(key, new Sweep(context.nextNumber, context.clockMillis));
+      } else {
+        wakeIfDue(key);
+      }
       tasksUntilTurn = 2L * (agenda.readyCount() - before);
     }
+  }
+
+  /** Wakes the keys whose younger tasks have been tried, or are stuck. */
+  public void endSweeps() {
+    if (!sweeps.isEmpty()) {
+      sweeps.entrySet().stream()
+          .filter(it -> isOver(it.getKey(), it.getValue()))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::wakeIfDue);
+    }
+  }
+
+  private boolean isOver(Spot key, Sweep sweep) {
+    return context.clockMillis - sweep.movedMillis >= STUCK_MILLIS
+        || !agenda.lanes.awaitsRoundSince(key.high(), key.low(), sweep.number);
+  }
+
+  /** When a batch is due to look for stuck sweeps. */
+  public long nextBatchMillis() {
+    return sweeps.isEmpty() ? Long.MAX_VALUE : context.clockMillis + STUCK_MILLIS;
   }
 
   /** Whether a task that is about to fire or fail must first let some at its key be tried. */
@@ -149,7 +194,7 @@ public final class UnindexedWaiters {
   }
 
   private boolean isDue(Spot key) {
-    return keys.getOrDefault(key, changeCount) < changeCount;
+    return keys.getOrDefault(key, changeCount) < changeCount || sweeps.containsKey(key);
   }
 
   private void wakeIfDue(Spot key) {
