@@ -205,7 +205,8 @@ class FullNodeTest {
   @Test
   void knownIssueASmallNodeRefusesARestartedLeadersEntriesThatWouldFit() {
     missAndMeetARestartedLeader(5);
-    assertThatThrownBy(() -> missAndMeetARestartedLeader(40)).hasMessageContainingAll("Refused", "is not available", "leader");
+    assertThatThrownBy(() -> missAndMeetARestartedLeader(40))
+        .hasMessageContainingAll("Refused", "is not available", "leader");
   }
 
   private static void missAndMeetARestartedLeader(int boxes) {
