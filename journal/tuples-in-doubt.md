@@ -32,7 +32,7 @@ A row that was written or removed since its take never goes back, since that wou
 | Give keyed takes a handover too | A slow reader would hold up snapshots and runs, which a key has never done. |
 | Copy a keyed take's tuples at once | It doubles what every such take logs. |
 | Read `/proc/net/tcp` for acknowledgements | Each look lists all sockets, and a closed one is gone from it. A second descriptor needs a JVM flag, but costs two system calls a look. |
-| Take every reset for a doubt | A client that closes TLS with its last words unread resets in place of acknowledging. So an early reset counts as arrival, if all bytes had left once. |
+| Take an early reset for arrival, since a client that closes TLS with its last words unread resets in place of acknowledging | It [lost tuples](bugs/reset-passes-for-arrival.md). Those words now wait for the acknowledgement. |
 | Leave keyed takes out | A worker that dies does not know its key any more, so the timer would still delete tuples. |
 
 ## Cost

@@ -3,6 +3,7 @@ package blackboard.web;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +21,9 @@ final class Acknowledgement {
   private static final ScheduledExecutorService LOOKS =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("acknowledgements").daemon().factory());
+
+  private static final AttributeKey<CompletableFuture<Boolean>> LATEST =
+      AttributeKey.valueOf(Acknowledgement.class, "latest");
 
   private final Channel channel;
   private final HeldSocket socket;
@@ -41,10 +45,21 @@ final class Acknowledgement {
     return HeldSocket.of(channel)
         .map(socket -> {
           var wait = new Acknowledgement(channel, socket);
+          channel.attr(LATEST).set(wait.result);
           wait.judge(wait.first);
           return wait.result;
         })
         .orElseGet(() -> CompletableFuture.completedFuture(true));
+  }
+
+  /** Runs an action on the channel's thread, once its latest reply awaits no acknowledgement. */
+  static void afterLatest(Channel channel, Runnable action) {
+    CompletableFuture<Boolean> latest = channel.attr(LATEST).get();
+    if (latest == null || latest.isDone()) {
+      action.run();
+    } else {
+      var _ = latest.thenRunAsync(action, channel.eventLoop());
+    }
   }
 
   private void judge(HeldSocket.Counters now) {
@@ -52,12 +67,8 @@ final class Acknowledgement {
         || now.acknowledgedBytes() >= first.acknowledgedBytes() + first.openBytes()) {
       end(true);
     } else if (now.isBroken()) {
-      // A client that reads its reply and closes, with TLS's last words unread, resets in place of
-      // acknowledging. One that was cut off has had the reply sent to it again.
-      end(
-          now.unsentBytes() == 0
-              && now.retransmissions() == first.retransmissions()
-              && waitedMillis < 2 * LONGEST_GAP_MILLIS);
+      // A firewall that has forgotten the connection resets it just as a client may after reading.
+      end(false);
     } else if (closedMillis >= AFTER_CLOSE_MILLIS) {
       end(false);
     } else {

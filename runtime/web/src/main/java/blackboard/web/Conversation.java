@@ -518,8 +518,16 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         _ -> {
           var _ = channel.shutdownOutput();
         };
-    var _ =
-        (tls == null ? channel.newSucceededFuture() : tls.closeOutbound()).addListener(shutOutput);
+    if (tls == null) {
+      var _ = channel.shutdownOutput();
+    } else {
+      // A client that closes with TLS's last words unread resets in place of acknowledging.
+      Acknowledgement.afterLatest(
+          channel,
+          () -> {
+            var _ = tls.closeOutbound().addListener(shutOutput);
+          });
+    }
     Runnable close =
         () -> {
           var _ = context.close();

@@ -33,10 +33,23 @@ final class HeldReplyEnd {
     if (body.readableBytes() < SMALL_BYTES && Sockets.unsentBytes(context.channel()) == 0) {
       CompletableFuture<Boolean> answer = mayEnd.get();
       return answer.getNow(false)
-          ? context.write(reply)
+          ? writeAtOnce(context, reply)
           : writeInTwo(context, reply, () -> answer, catchUp);
     }
     return writeInTwo(context, reply, mayEnd, catchUp);
+  }
+
+  /**
+   * TCP acknowledges a second packet at once, but a lone one only after 40 ms or more. Keys,
+   * snapshots and runs may be waiting for that {@link Acknowledgement}.
+   */
+  private static ChannelFuture writeAtOnce(ChannelHandlerContext context, FullHttpResponse reply) {
+    var _ = context.writeAndFlush(headOf(reply));
+    return context.write(new DefaultLastHttpContent(reply.content()));
+  }
+
+  private static DefaultHttpResponse headOf(FullHttpResponse reply) {
+    return new DefaultHttpResponse(reply.protocolVersion(), reply.status(), reply.headers());
   }
 
   private static ChannelFuture writeInTwo(
@@ -46,9 +59,7 @@ final class HeldReplyEnd {
       Runnable catchUp) {
     ChannelPromise whole = context.newPromise();
     ByteBuf body = reply.content();
-    var _ =
-        context.write(
-            new DefaultHttpResponse(reply.protocolVersion(), reply.status(), reply.headers()));
+    var _ = context.write(headOf(reply));
     ByteBuf most = body.readRetainedSlice(Math.max(0, body.readableBytes() - END_BYTES));
     var allowed = new CompletableFuture<Boolean>();
     var _ =

@@ -27,14 +27,11 @@ final class HeldSocket implements AutoCloseable {
    * What TCP has done with the bytes that were written.
    *
    * @param openBytes those that the peer has not acknowledged
-   * @param unsentBytes those of them that have never left
    * @param isBroken whether the connection was reset or has timed out
    */
   record Counters(
       long acknowledgedBytes,
       int openBytes,
-      int unsentBytes,
-      int retransmissions,
       boolean isBroken) {}
 
   private record Calls(
@@ -53,10 +50,8 @@ final class HeldSocket implements AutoCloseable {
 
   // Offsets in struct tcp_info, as in linux/tcp.h.
   private static final int STATE = 0;
-  private static final int TOTAL_RETRANS = 100;
   private static final int BYTES_ACKED = 120;
-  private static final int NOTSENT_BYTES = 144;
-  private static final int INFO_BYTES = 152;
+  private static final int INFO_BYTES = 128;
 
   private static final Optional<Calls> CALLS = link();
 
@@ -80,8 +75,18 @@ final class HeldSocket implements AutoCloseable {
     return copy < 0 ? Optional.empty() : Optional.of(new HeldSocket(calls, copy));
   }
 
-  /** The sum of acknowledged and open bytes may be too high, and is never too low. */
+  /** They take two calls, and bytes that are acknowledged in between would count twice. */
   Counters counters() {
+    Counters now = read();
+    while (now.openBytes > 0) {
+      Counters again = read();
+      if (again.acknowledgedBytes == now.acknowledgedBytes) return again;
+      now = again;
+    }
+    return now;
+  }
+
+  private Counters read() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment open = arena.allocate(JAVA_INT);
       MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
@@ -93,8 +98,6 @@ final class HeldSocket implements AutoCloseable {
       return new Counters(
           info.get(JAVA_LONG, BYTES_ACKED),
           open.get(JAVA_INT, 0),
-          info.get(JAVA_INT, NOTSENT_BYTES),
-          info.get(JAVA_INT, TOTAL_RETRANS),
           info.get(JAVA_BYTE, STATE) == TCP_CLOSE);
     }
   }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Need;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -57,6 +59,38 @@ class DeliveryTest {
         if (reads) assertThat(client.getInputStream().readAllBytes()).hasSizeGreaterThan(length);
       }
       assertThat(sent.join().get()).isEqualTo(reads);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aResetIsNoAcknowledgement() throws Exception {
+    var sent = new CompletableFuture<CompletableFuture<Boolean>>();
+    var client = new Socket();
+    Routes routes =
+        new Routes()
+            .post(
+                "/take",
+                Need.ANY_TOKEN,
+                call -> {
+                  // The connection's thread is here, so it writes before it sees the hang-up.
+                  try {
+                    client.close();
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                  call.whenSent(_ -> sent.complete(call.whenAcknowledged()));
+                  return CompletableFuture.completedFuture(Response.json("the tuple"));
+                });
+    try (client;
+        var server =
+            WebServer.start(
+                new WebServer.Options("127.0.0.1", 0, 1, 10, Optional.empty()), routes)) {
+      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+      String head = "POST /take HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
+      client.getOutputStream().write(head.getBytes(US_ASCII));
+
+      assertThat(sent.get().get()).isFalse();
     }
   }
 
