@@ -151,6 +151,11 @@ public final class Constants {
     return view != null && of != null && containsJdkObject(of) ? Views.over(view, type) : view;
   }
 
+  /** What a cast or an {@code instanceof} is tried on. */
+  @Nullable Object fitView(@Nullable Object object, Class<?> type) {
+    return object == null || type.isInstance(object) ? object : Views.as(object, type);
+  }
+
   @Nullable Object guardEntries(@Nullable Object entries, Object map) {
     return entries != null && containsJdkObject(map) ? Views.overEntries(entries) : entries;
   }

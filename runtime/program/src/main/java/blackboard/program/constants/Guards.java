@@ -17,6 +17,7 @@ import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -73,6 +74,11 @@ public final class Guards {
               && !isOwnUnconstructed
               && guarded.contains(field.owner().asSymbol()) ->
           guardField(field);
+      case TypeCheckInstruction check
+          when !guarded.isEmpty() && Views.CAST_TO.contains(check.type().asSymbol()) -> {
+        to.loadConstant(check.type().asSymbol());
+        ask("fitView", CD_Object, CD_Object, CD_Class);
+      }
       case NewObjectInstruction _ -> unconstructed++;
       case InvokeInstruction invoked -> {
         if (invoked.name().equalsString(ConstantDescs.INIT_NAME) && unconstructed-- == 0) {

@@ -77,7 +77,8 @@ final class JdkObjects {
           Spliterator.class,
           Stream.Builder.class,
           StringJoiner.class,
-          StringTokenizer.class);
+          StringTokenizer.class,
+          Throwable.class);
 
   private static final Pattern UNMODIFIABLE =
       Pattern.compile(

@@ -27,6 +27,8 @@ public final class Mutators {
 
   private static final Pattern ALWAYS_READS =
       Pattern.compile("<init>|equals|hashCode|toString|getClass");
+  private static final Pattern CHANGES_THROWABLE =
+      Pattern.compile("addSuppressed|initCause|setStackTrace");
   private static final Pattern CONTAINER =
       Pattern.compile(
           "java/(lang/(Appendable|StringBu(ilder|ffer))|util/(?!Optional|function/|stream/|regex/).*)");
@@ -133,6 +135,7 @@ public final class Mutators {
 
   private static boolean changesReceiver(MemberRef method) {
     if (ALWAYS_READS.matcher(method.name()).matches()) return false;
+    if (CHANGES_THROWABLE.matcher(method.name()).matches()) return true;
     for (Map.Entry<String, String> machine : READERS_OF_MACHINES.entrySet()) {
       if (method.owner().matches(machine.getKey())) {
         return !(method.name() + method.descriptor()).matches(machine.getValue());

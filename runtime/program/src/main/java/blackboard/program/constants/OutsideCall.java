@@ -29,6 +29,8 @@ final class OutsideCall {
   private static final Pattern FUNCTION =
       Pattern.compile("Ljava/util/(Comparator|function/\\w+|stream/(Collector|Gatherer));");
 
+  private static final Pattern CONSUMER = Pattern.compile("Ljava/util/function/\\w*Consumer;");
+
   final List<ClassDesc> operands;
   final ClassDesc result;
   private final Set<ClassDesc> guarded;
@@ -75,6 +77,8 @@ final class OutsideCall {
     if (type.isPrimitive()) return Use.READ;
     if (makesTarget(type)) return Use.MAKES_TARGET;
     if (!guarded.contains(type)) return Use.READ;
+    // Summary statistics and streams' builders are consumers, and change when they are called.
+    if (CONSUMER.matcher(type.descriptorString()).matches()) return Use.CHANGED;
     boolean isStatic = opcode == Opcode.INVOKESTATIC;
     int slot =
         firstSlot

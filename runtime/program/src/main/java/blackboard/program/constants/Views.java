@@ -1,5 +1,6 @@
 package blackboard.program.constants;
 
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Stands in for the iterators, sublists, key sets and the like of a constant, which only read. */
 final class Views {
+  /** The class of a {@code TreeSet}'s subsets, and the interface of an ordered map's values. */
+  static final Set<ClassDesc> CAST_TO =
+      Set.of(ClassDesc.of("java.util.TreeSet"), ClassDesc.of("java.util.SequencedCollection"));
+
   private static final List<Class<?>> INTERFACES =
       List.of(
           NavigableMap.class,
@@ -97,6 +102,18 @@ final class Views {
       case LinkedList<?> reversed when type == LinkedList.class -> new LinkedList<>(reversed);
       default -> JdkObjects.isContainer(view) && type.isInterface() ? proxyOf(view) : view;
     };
+  }
+
+  /** Another stand-in, if this is one whose view has a type that it lacks. */
+  static Object as(Object object, Class<?> type) {
+    if (object instanceof Values<?> it && type.isInstance(it.values)) {
+      return type.isInterface() ? proxyOf(it.values) : JdkObjects.copyOf(it.values);
+    }
+    return Proxy.isProxyClass(object.getClass())
+            && Proxy.getInvocationHandler(object) instanceof Guarded(Object view)
+            && type.isInstance(view)
+        ? JdkObjects.copyOf(view)
+        : object;
   }
 
   private static Object proxyOf(Object view) {

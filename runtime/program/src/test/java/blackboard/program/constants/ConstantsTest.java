@@ -60,6 +60,7 @@ class ConstantsTest {
         java.nio.ByteBuffer buffer = java.nio.ByteBuffer.allocate(8);
         java.util.zip.CRC32 crc = new java.util.zip.CRC32();
         LongSummaryStatistics stats = new LongSummaryStatistics();
+        RuntimeException failure = new IllegalStateException();
         Iterator<Long> turns = List.of(1L, 2L).iterator();
         Comparator<Long> counting = counting(new int[1]);
         static Comparator<Long> counting(int[] n) { return Comparator.<Long, Integer>comparing(_ -> n[0]++).reversed(); }
@@ -156,6 +157,9 @@ class ConstantsTest {
       c.buffer.array()[0] = 1;
       c.crc.update(1);
       LongStream.of(1).forEach(c.stats::accept);
+      LongStream.of(1).forEach(c.stats);
+      LongConsumer sink = c.stats; sink.accept(1);
+      c.failure.addSuppressed(new Error());
       c.turns.next();
       c.counting.compare(1L, 2L);
       if (j.id() > 0) hide(captured)[0]++;
@@ -178,6 +182,8 @@ class ConstantsTest {
       all.list.subList(0, 1).equals(List.of(2L))
       all.list.reversed().stream().mapToLong(it -> it).sum()
       all.linked.reversed().getFirst()
+      ((TreeSet<Long>) all.sorted.headSet(2L)).floor(9L) + " " + (all.sorted.tailSet(1L) instanceof TreeSet)
+      ((SequencedCollection<Long>) all.ordered.values()).getFirst()
       all.list.listIterator(2).previous()
       all.countdown.iterator().next()
       all.heap.remove(9L) || all.set.add(1L) || all.kinds.add(Kind.A) || all.log.remove(1L)
