@@ -12,8 +12,7 @@
 | Ask if there is data, and park later if nobody was asked | Chosen. |
 
 **Fix.** `Mixing` counts, from the declared inputs and types, how many records of a name a rule or merge can see. `Deployer` looks for their data as it does for hidden types, and refuses without `--keep-fields`.
-If it finds none, it sets `Layout.parksMixing`. The flag marks the unasked case and not the consent, so that `cluster finalize` does not begin to park the tasks of a space that 0.6.0 rolled back.
-`takesValueOfAnother`, both checks of look-alikes and `requireSuccessor` are gone.
+The layout stores the answer, or that nobody was asked. A space with neither [still goes by the values](old-rollback-passes-for-consent.md).
 
 **Cost.** A rollback that could mix records takes a scan of their types, and a hold. The count cannot see what a rule emits, so it also asks about a rule that only consumes a list of them.
 

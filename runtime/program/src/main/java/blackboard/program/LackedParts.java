@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +51,26 @@ public final class LackedParts {
   /** Whether the records inside one field of a stored tuple have data that the program lacks. */
   public boolean hasDataIn(int field, byte[] stored) {
     return nested.stream().anyMatch(it -> it.field == field && added.hasDataAt(it.place, stored));
+  }
+
+  /** The data that {@link #hasDataIn} looks for, or nothing if all of it is defaults. */
+  public List<ByteBuffer> dataIn(int field, byte[] stored) {
+    if (!hasDataIn(field, stored)) return List.of();
+    byte[] whole = added.filled(stored, null);
+    return nested.stream()
+        .filter(it -> it.field == field)
+        .map(it -> ByteBuffer.wrap(added.field(it.place, whole)))
+        .toList();
+  }
+
+  /** What the program lacks of a tuple's own record. Defaults at the end count as nothing. */
+  public ByteBuffer ownData(byte[] stored) {
+    byte[] whole = added.filled(stored, null);
+    byte[] data =
+        own.stream().map(it -> added.field(it, whole)).reduce(new byte[0], AddedFields::join);
+    int end = data.length;
+    while (end > 0 && data[end - 1] == 0) end--;
+    return ByteBuffer.wrap(data, 0, end);
   }
 
   /** The records of a stored tuple that may have data which the program lacks. */

@@ -20,16 +20,15 @@ import java.util.stream.IntStream;
  *
  * @param types indexed by id
  * @param sharesInPlace those of tiers that no key's place depends on, or none
- * @param parksMixing whether the program can {@linkplain Mixing mix} records, and was deployed
- *     without anybody's word that each keeps its own newer fields
+ * @param mixing what the program's deploy has settled about the records that it can mix
  */
 public record Layout(
-    boolean inRuns, List<Type> types, List<Integer> sharesInPlace, @Since(7) boolean parksMixing) {
+    boolean inRuns, List<Type> types, List<Integer> sharesInPlace, @Since(7) Mixing.Answer mixing) {
   /** Earlier releases stored only the first two fields. */
   private static final Codec<Object> STORED = Codec.ofTuple(Layout.class, false, 2);
 
   public Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPlace) {
-    this(inRuns, types, sharesInPlace, false);
+    this(inRuns, types, sharesInPlace, Mixing.Answer.NONE);
   }
 
   /**
@@ -246,7 +245,7 @@ public record Layout(
         all.add(type);
       }
     }
-    return new Layout(inRuns, List.copyOf(all), sharesInPlace, parksMixing);
+    return new Layout(inRuns, List.copyOf(all), sharesInPlace, mixing);
   }
 
   /** A revision whose layout is {@link #including} that of another. */
@@ -284,11 +283,11 @@ public record Layout(
 
   /** For another count of partitions, among which tiers in place would hold other keys. */
   public Layout withoutTiersInPlace() {
-    return new Layout(inRuns, types, List.of(), parksMixing);
+    return new Layout(inRuns, types, List.of(), mixing);
   }
 
-  public Layout parkingMixing(boolean parks) {
-    return new Layout(inRuns, types, sharesInPlace, parks);
+  public Layout withMixing(Mixing.Answer answer) {
+    return new Layout(inRuns, types, sharesInPlace, answer);
   }
 
   /** A space whose layout makes no sense loads no program, and must not stop its nodes. */

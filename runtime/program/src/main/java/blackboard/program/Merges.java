@@ -1,9 +1,15 @@
 package blackboard.program;
 
+import blackboard.program.RecordParts.Part;
 import blackboard.wire.codec.Codec;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Applies a bag's merge to two encoded tuples, with care for the fields that were added. */
@@ -60,7 +66,14 @@ public final class Merges {
       throw new IllegalStateException(UNCLEAR);
     }
     byte[] unknown = unmerged(added, type, bytes, waiting, arrived);
-    if (schema.layout().parksMixing() && result != stored && mayMix(type, waiting, arrived)) {
+    Mixing.Answer answer = schema.layout().mixing();
+    if (answer != Mixing.Answer.KEEP_FIELDS
+        && result != stored
+        && mayMix(type, waiting, arrived)
+        && (answer == Mixing.Answer.PARK
+            || (type.wouldLoseData(arrived)
+                ? looksLikeCopy(type, result, arrived, waiting)
+                : looksLikeCopy(type, result, waiting, arrived)))) {
       throw Mixing.unasked();
     }
     return outcome.of(
@@ -79,6 +92,20 @@ public final class Merges {
     }
     added.requireNestedKept(result, kept.length > 0 ? waiting : arrived);
     return kept.length > 0 ? kept : brought;
+  }
+
+  /** Whether a result has a value from the side that does not own the unknown data. */
+  private static boolean looksLikeCopy(TupleType type, Object result, byte[] owner, byte[] other) {
+    Set<String> withData = Objects.requireNonNull(type.lackedParts()).recordsWithData(owner);
+    List<Part> merged = RecordParts.fieldsOf(result);
+    List<Part> owners = RecordParts.fieldsOf(type.codec().decode(owner));
+    List<Part> others = RecordParts.fieldsOf(type.codec().decode(other));
+    IntPredicate isOthers = i -> merged.get(i).isLike(others.get(i));
+    IntPredicate mayBeCopy = i -> !RecordParts.recordsIn(merged.get(i).value(), withData).isEmpty();
+    return IntStream.range(0, merged.size()).allMatch(isOthers)
+        || IntStream.range(0, merged.size())
+            .filter(i -> !merged.get(i).isLike(owners.get(i)))
+            .anyMatch(isOthers.or(mayBeCopy));
   }
 
   private static boolean mayMix(TupleType type, byte[] waiting, byte[] arrived) {

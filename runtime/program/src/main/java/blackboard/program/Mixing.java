@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import blackboard.wire.codec.Since;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -16,6 +17,20 @@ import java.util.stream.Stream;
  * be told from outside, and that decides whose newer fields it should have.
  */
 public final class Mixing {
+  /** What becomes of a task or an arrival that can mix records with newer data. */
+  @Since(7)
+  public enum Answer {
+    /**
+     * The program came before a space could store an answer, or can mix nothing. To park all would
+     * stop transfers that have been running, so only what looks like a copy is parked.
+     */
+    NONE,
+    /** The deploy found no newer data, and so asked nobody. */
+    PARK,
+    /** The operator has said that each place keeps its own newer fields. */
+    KEEP_FIELDS
+  }
+
   private static final int MANY = 2;
 
   private Mixing() {}
@@ -72,10 +87,10 @@ public final class Mixing {
         && records.stream().anyMatch(record -> tuples * count(bag, record) >= MANY);
   }
 
-  /** What parks such a task or arrival, if its deploy went ahead for want of newer data. */
+  /** What parks such a task or arrival, unless the operator has said to keep the fields. */
   public static IllegalStateException unasked() {
     return new IllegalStateException(
-        "it sees several records, and one has got data in fields that this program does not know;"
+        "it sees several records, and one has data in fields that this program does not know;"
             + " deploy one that does, or this one with --keep-fields, and retry");
   }
 

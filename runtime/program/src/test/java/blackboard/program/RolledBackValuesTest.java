@@ -116,16 +116,18 @@ class RolledBackValuesTest {
     byte[] ann = offers.wide().encode(new Offer("Ann", 50, "Ann's"));
     byte[] dearer = offers.narrow().encode(new Old.Offer("Bob", 60));
     byte[] cheaper = offers.narrow().encode(new Old.Offer("Bob", 40));
-    Schema unasked = define(Old.Offer.class, offers.later.layout().parkingMixing(true));
+    Schema unasked = define(Old.Offer.class, offers.later.layout().withMixing(Mixing.Answer.PARK));
 
     assertThat(Mixing.typesAtRisk(unasked)).containsExactly(0);
     assertThat(offers.wide().decode(fold(offers.earlier, undercut, ann, dearer)))
         .isEqualTo(offers.wide().decode(fold(offers.earlier, undercut, dearer, ann)))
         .isEqualTo(new Offer("Ann", 49, "Ann's"));
-    assertThatThrownBy(() -> fold(unasked, undercut, ann, cheaper))
+    for (Schema schema : new Schema[] {unasked, offers.earlier}) {
+    assertThatThrownBy(() -> fold(schema, undercut, ann, cheaper))
         .hasMessageContaining("--keep-fields");
-    assertThatThrownBy(() -> fold(unasked, undercut, cheaper, ann))
+    assertThatThrownBy(() -> fold(schema, undercut, cheaper, ann))
         .hasMessageContaining("--keep-fields");
+    }
     assertThat(offers.narrow().decode(fold(unasked, undercut, dearer, cheaper)))
         .isEqualTo(new Old.Offer("Bob", 39));
   }

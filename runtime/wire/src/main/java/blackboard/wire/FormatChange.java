@@ -16,7 +16,7 @@ public enum FormatChange {
   CALLS_FOR_WRITERS(7),
   /** Every drop marks a space's tokens, and a backup names its cluster. */
   TOKENS_OF_DROPS(7),
-  /** A program that was rolled back unasked parks the tasks that could mix newer fields up. */
+  /** A layout says whether tasks that could mix newer fields up are parked or keep them. */
   UNASKED_ROLLBACKS(7),
   /** A keyed rollback is noted in its space before it is made. */
   ROLLBACK_INTENTS(7),

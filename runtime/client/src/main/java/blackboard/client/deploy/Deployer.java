@@ -438,7 +438,7 @@ public final class Deployer {
   }
 
   private CompletableFuture<SpaceSpec> commit(SpaceSpec from) {
-    byte[] layout = next.layout().parkingMixing(parksMixing()).encode();
+    byte[] layout = next.layout().withMixing(mixing()).encode();
     return client
         .change(
             token ->
@@ -448,10 +448,13 @@ public final class Deployer {
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
-  /** No tuple has newer data now, but a client with the newer record can still write some. */
-  private boolean parksMixing() {
-    boolean wasAllowed = nameOf(jar).equals(old.program()) && !next.layout().parksMixing();
-    return !atRisk.isEmpty() && !wasAllowed && client.level().has(FormatChange.UNASKED_ROLLBACKS);
+  private Mixing.Answer mixing() {
+    if (Mixing.typesAtRisk(next).isEmpty() || !client.level().has(FormatChange.UNASKED_ROLLBACKS)) {
+      return Mixing.Answer.NONE;
+    }
+    if (terms.keepsFields) return Mixing.Answer.KEEP_FIELDS;
+    // No tuple has newer data now, but a client with the newer record can still write some.
+    return nameOf(jar).equals(old.program()) ? next.layout().mixing() : Mixing.Answer.PARK;
   }
 
   private void judge(int partition, List<Content> contents) {

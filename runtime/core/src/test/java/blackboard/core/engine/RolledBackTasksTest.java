@@ -1,5 +1,8 @@
 package blackboard.core.engine;
 
+import static blackboard.program.Mixing.Answer.KEEP_FIELDS;
+import static blackboard.program.Mixing.Answer.NONE;
+import static blackboard.program.Mixing.Answer.PARK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -13,6 +16,7 @@ import blackboard.core.engine.tuples.Post;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Store;
+import blackboard.program.Mixing.Answer;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
@@ -55,11 +59,11 @@ class RolledBackTasksTest implements Post, Audience {
   private record Outcome(boolean isParked, List<Item> items) {}
 
   private record History(Schema later, Schema rolledBack, Schema last) {
-    static History of(Program earlier, boolean itemsAreRows, boolean keepsFields) {
+    static History of(Program earlier, boolean itemsAreRows, Answer answer) {
       Schema later = Schema.of(stamping(itemsAreRows, false), Schema.of(earlier, null).layout());
       return new History(
           later,
-          Schema.of(earlier, later.layout().parkingMixing(!keepsFields)),
+          Schema.of(earlier, later.layout().withMixing(answer)),
           Schema.of(stamping(itemsAreRows, true), later.layout()));
     }
   }
@@ -70,18 +74,24 @@ class RolledBackTasksTest implements Post, Audience {
   @ParameterizedTest
   @EnumSource
   void unaskedEveryStampStaysWithItsOwner(Shuffling.Loose loose) {
-    assertThat(countFiredWithStamps(loose, false)).isPositive();
+    assertThat(countFiredWithStamps(loose, PARK)).isPositive();
   }
 
   @ParameterizedTest
   @EnumSource
   void withKeptFieldsEveryStampStaysWithItsOwnerOrItsRow(Shuffling.Loose loose) {
-    assertThat(countFiredWithStamps(loose, true)).isGreaterThan(SEEDS / 10);
+    assertThat(countFiredWithStamps(loose, KEEP_FIELDS)).isGreaterThan(SEEDS / 10);
   }
 
-  private int countFiredWithStamps(Shuffling.Loose loose, boolean keepsFields) {
+  @ParameterizedTest
+  @EnumSource
+  void withNoStoredAnswerUpdatesRunAndEveryStampStaysWithItsOwner(Shuffling.Loose loose) {
+    assertThat(countFiredWithStamps(loose, NONE)).isGreaterThan(SEEDS / 10);
+  }
+
+  private int countFiredWithStamps(Shuffling.Loose loose, Answer answer) {
     boolean itemsAreRows = loose == Shuffling.Loose.ROWS;
-    var history = History.of(new Shuffling(loose), itemsAreRows, keepsFields);
+    var history = History.of(new Shuffling(loose), itemsAreRows, answer);
     int fired = 0;
     var wrongSeeds = new ArrayList<Integer>();
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -90,7 +100,7 @@ class RolledBackTasksTest implements Post, Audience {
       Outcome outcome = run(history, tuples);
       Function<Item, String> heir =
           it ->
-              keepsFields && itemsAreRows && it.row < Shuffling.ROWS ? "owner " + it.row : it.owner;
+              answer == KEEP_FIELDS && itemsAreRows && it.row < Shuffling.ROWS ? "owner " + it.row : it.owner;
       if (outcome.items.stream().anyMatch(it -> it.stamp != stamps.get(heir.apply(it)))) {
         wrongSeeds.add(seed);
       }
@@ -106,7 +116,7 @@ class RolledBackTasksTest implements Post, Audience {
 
   @Test
   void rowsAreUpdatedTogetherWhereTheyAre() {
-    Outcome outcome = change(true, items -> items.forEach(it -> items.put(it.counted())));
+    Outcome outcome = change(KEEP_FIELDS, items -> items.forEach(it -> items.put(it.counted())));
     assertThat(outcome.items)
         .containsExactly(new Item(0, "Ann", 101, 7), new Item(1, "Bob", 51, 8));
   }
@@ -115,7 +125,7 @@ class RolledBackTasksTest implements Post, Audience {
   void aRowThatIsRemovedAndPutBackKeepsItsStamp() {
     Outcome outcome =
         change(
-            true,
+            KEEP_FIELDS,
             items -> {
               Shuffling.Item ann = items.find(0).orElseThrow();
               items.remove(0);
@@ -129,7 +139,7 @@ class RolledBackTasksTest implements Post, Audience {
   void anUnrelatedItemIsStillParkedAfterALookAtAStampedOne() {
     Outcome outcome =
         change(
-            true, items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
+            KEEP_FIELDS, items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
     assertThat(outcome.isParked).isTrue();
   }
 
@@ -140,13 +150,13 @@ class RolledBackTasksTest implements Post, Audience {
           Shuffling.Item ann = items.find(0).orElseThrow();
           items.put(new Shuffling.Item(1, "Dr " + ann.owner(), ann.count() + 1));
         };
-    assertThat(change(false, copy)).isEqualTo(new Outcome(true, List.of(ANN, BOB)));
-    assertThat(change(true, copy).items)
+    assertThat(change(PARK, copy)).isEqualTo(new Outcome(true, List.of(ANN, BOB)));
+    assertThat(change(KEEP_FIELDS, copy).items)
         .containsExactly(ANN, new Item(1, "Dr Ann", 101, BOB.stamp));
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 8, true", "7, 0, true", "0, 7, true", "0, 0, false"})
+  @CsvSource({"7, 8, true", "7, 0, true", "0, 7, true", "7, 7, true", "0, 0, false"})
   void aSwapOfItemsThatLookAlikeIsParkedIfOneHasAStamp(long one, long other, boolean parks) {
     Program program =
         rules -> {
@@ -167,7 +177,8 @@ class RolledBackTasksTest implements Post, Audience {
             new Shelf(1, 0, Optional.of(new Item(0, "Ann", 1, other))),
             new Box(0, List.of()));
 
-    assertThat(run(History.of(program, false, false), tuples).isParked).isEqualTo(parks);
+    assertThat(run(History.of(program, false, PARK), tuples).isParked).isEqualTo(parks);
+    assertThat(run(History.of(program, false, NONE), tuples).isParked).isEqualTo(one != other);
   }
 
   @Test
@@ -184,7 +195,8 @@ class RolledBackTasksTest implements Post, Audience {
     List<Record> tuples =
         List.of(new Shelf(0, 0, Optional.of(ANN)), new Box(0, List.of(new Item(0, "Ann", 100, 0))));
 
-    assertThat(run(History.of(program, false, false), tuples).isParked).isTrue();
+    assertThat(run(History.of(program, false, PARK), tuples).isParked).isTrue();
+    assertThat(run(History.of(program, false, NONE), tuples).isParked).isTrue();
   }
 
   @Test
@@ -199,13 +211,13 @@ class RolledBackTasksTest implements Post, Audience {
         };
     List<Item> items = List.of(ANN, new Item(0, "Ann", 100, 8));
 
-    assertThat(run(History.of(program, false, false), List.of(new Box(0, items))))
+    assertThat(run(History.of(program, false, PARK), List.of(new Box(0, items))))
         .isEqualTo(new Outcome(true, items));
-    assertThat(run(History.of(program, false, true), List.of(new Box(0, items))))
+    assertThat(run(History.of(program, false, KEEP_FIELDS), List.of(new Box(0, items))))
         .isEqualTo(new Outcome(false, items));
   }
 
-  private Outcome change(boolean keepsFields, Consumer<Rows<Shuffling.Item>> body) {
+  private Outcome change(Answer answer, Consumer<Rows<Shuffling.Item>> body) {
     Program program =
         rules -> {
           var keys = rules.hashed(Long.class);
@@ -214,7 +226,7 @@ class RolledBackTasksTest implements Post, Audience {
               .with(rules.table(Shuffling.Item.class, keys, _ -> 0L, Shuffling.Item::row).rows())
               .fire((_, items, _) -> body.accept(items));
         };
-    return run(History.of(program, true, keepsFields), List.of(ANN, BOB, new Box(0, List.of())));
+    return run(History.of(program, true, answer), List.of(ANN, BOB, new Box(0, List.of())));
   }
 
   /** From none of their items to all have a stamp. The trigger comes last. */

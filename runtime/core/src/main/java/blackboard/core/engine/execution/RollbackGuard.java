@@ -33,8 +33,8 @@ import java.util.stream.Stream;
  *       along.
  * </ul>
  *
- * <p>A successor may still be a copy of another record. Nothing here guesses whether it is: the
- * deploy has asked, or else such tasks are parked. See {@link Mixing}.
+ * <p>A successor may still be a copy of another record. What then happens depends on the
+ * space's {@link Mixing.Answer}.
  */
 final class RollbackGuard {
   private final SeenTuples seen;
@@ -71,7 +71,7 @@ final class RollbackGuard {
     var task = new Successions(attempt, plan.schema, trigger);
     var guard = new RollbackGuard(seen, task, plan.lackedRecords);
     guard.check();
-    if (plan.schema.layout().parksMixing() && guard.mayHaveMixed(attempt.task.rule)) {
+    if (guard.mayHaveMixed(attempt.task.rule, plan.schema.layout().mixing())) {
       throw Mixing.unasked();
     }
     task.successors.forEach(RollbackGuard::carry);
@@ -95,14 +95,16 @@ final class RollbackGuard {
         .forEach((_, ofType) -> checkSuccessors(ofType.getFirst().type(), ofType));
   }
 
-  private boolean mayHaveMixed(RuleDef rule) {
+  private boolean mayHaveMixed(RuleDef rule, Mixing.Answer answer) {
+    if (answer == Mixing.Answer.KEEP_FIELDS) return false;
     var records = new HashSet<>(withData);
     for (Successor successor : task.successors) {
       // A task can replace a row without a look at it.
       LackedParts lacked = successor.type().lackedParts();
       if (lacked != null) records.addAll(lacked.recordsWithData(successor.predecessor()));
     }
-    return !task.successors.isEmpty() && Mixing.mixes(rule, records);
+    return !task.successors.isEmpty() && Mixing.mixes(rule, records)
+        && (answer == Mixing.Answer.PARK || SignsOfCopies.showIn(seen, task.successors, records));
   }
 
   private void checkCreated(Created created) {

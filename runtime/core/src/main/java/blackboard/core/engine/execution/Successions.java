@@ -24,7 +24,11 @@ final class Successions {
   /** A written tuple that succeeds none. */
   record Created(TupleType type, ParcelView parcel) {}
 
-  record Successor(TupleType type, ParcelView parcel, byte[] predecessor) {}
+  record Successor(Place place, ParcelView parcel, byte[] predecessor) {
+    TupleType type() {
+      return place.type();
+    }
+  }
 
   final List<Created> created = new ArrayList<>();
   final List<Successor> successors = new ArrayList<>();
@@ -82,6 +86,6 @@ final class Successions {
   }
 
   private void succeed(Place place, byte[] predecessor, ParcelView parcel) {
-    successors.add(new Successor(place.type(), parcel, predecessor));
+    successors.add(new Successor(place, parcel, predecessor));
   }
 }
