@@ -116,7 +116,10 @@ public final class Declarations implements Rules {
       }
     }
     return new Layout(
-        inRuns, List.copyOf(all), keptSharesInPlace(), previous == null ? Mixing.Answer.NONE : previous.mixing());
+        inRuns,
+        List.copyOf(all),
+        keptSharesInPlace(),
+        previous == null ? Mixing.Answer.NONE : previous.mixing());
   }
 
   /** Under a program that declares none, the tiers stay and every run is joint. */

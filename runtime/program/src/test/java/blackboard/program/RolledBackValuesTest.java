@@ -123,10 +123,10 @@ class RolledBackValuesTest {
         .isEqualTo(offers.wide().decode(fold(offers.earlier, undercut, dearer, ann)))
         .isEqualTo(new Offer("Ann", 49, "Ann's"));
     for (Schema schema : new Schema[] {unasked, offers.earlier}) {
-    assertThatThrownBy(() -> fold(schema, undercut, ann, cheaper))
-        .hasMessageContaining("--keep-fields");
-    assertThatThrownBy(() -> fold(schema, undercut, cheaper, ann))
-        .hasMessageContaining("--keep-fields");
+      assertThatThrownBy(() -> fold(schema, undercut, ann, cheaper))
+          .hasMessageContaining("--keep-fields");
+      assertThatThrownBy(() -> fold(schema, undercut, cheaper, ann))
+          .hasMessageContaining("--keep-fields");
     }
     assertThat(offers.narrow().decode(fold(unasked, undercut, dearer, cheaper)))
         .isEqualTo(new Old.Offer("Bob", 39));

@@ -29,10 +29,7 @@ final class HeldSocket implements AutoCloseable {
    * @param openBytes those that the peer has not acknowledged
    * @param isBroken whether the connection was reset or has timed out
    */
-  record Counters(
-      long acknowledgedBytes,
-      int openBytes,
-      boolean isBroken) {}
+  record Counters(long acknowledgedBytes, int openBytes, boolean isBroken) {}
 
   private record Calls(
       MethodHandle descriptor,

@@ -100,7 +100,9 @@ class RolledBackTasksTest implements Post, Audience {
       Outcome outcome = run(history, tuples);
       Function<Item, String> heir =
           it ->
-              answer == KEEP_FIELDS && itemsAreRows && it.row < Shuffling.ROWS ? "owner " + it.row : it.owner;
+              answer == KEEP_FIELDS && itemsAreRows && it.row < Shuffling.ROWS
+                  ? "owner " + it.row
+                  : it.owner;
       if (outcome.items.stream().anyMatch(it -> it.stamp != stamps.get(heir.apply(it)))) {
         wrongSeeds.add(seed);
       }
@@ -139,7 +141,8 @@ class RolledBackTasksTest implements Post, Audience {
   void anUnrelatedItemIsStillParkedAfterALookAtAStampedOne() {
     Outcome outcome =
         change(
-            KEEP_FIELDS, items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
+            KEEP_FIELDS,
+            items -> items.find(0).ifPresent(_ -> items.put(new Shuffling.Item(2, "Cy", 0))));
     assertThat(outcome.isParked).isTrue();
   }
 

@@ -33,8 +33,8 @@ import java.util.stream.Stream;
  *       along.
  * </ul>
  *
- * <p>A successor may still be a copy of another record. What then happens depends on the
- * space's {@link Mixing.Answer}.
+ * <p>A successor may still be a copy of another record. What then happens depends on the space's
+ * {@link Mixing.Answer}.
  */
 final class RollbackGuard {
   private final SeenTuples seen;
@@ -103,7 +103,8 @@ final class RollbackGuard {
       LackedParts lacked = successor.type().lackedParts();
       if (lacked != null) records.addAll(lacked.recordsWithData(successor.predecessor()));
     }
-    return !task.successors.isEmpty() && Mixing.mixes(rule, records)
+    return !task.successors.isEmpty()
+        && Mixing.mixes(rule, records)
         && (answer == Mixing.Answer.PARK || SignsOfCopies.showIn(seen, task.successors, records));
   }
 
