@@ -40,13 +40,35 @@ Under a jam in that street a car can still turn at a farther junction, as it did
 OSRM 6.0.0 had its stock profile. A re-route starts at a random point of OSRM's route between two buildings, with that heading, and goes to a third. Each map has 950 to 1,000.
 These are the routes that turn round on the spot on a secondary road or a greater one:
 
-| Map | OSRM | 0.6.0 | Now |
-|---|--:|--:|--:|
-| Utrecht | 1 | 120 | 0 |
+| Map | 0.6.0 | OSRM | Now | Other trips: OSRM | Now |
+|---|--:|--:|--:|--:|--:|
+| Utrecht | 120 | 1 | 0 | 0 | 0 |
+| Leipzig | 193 | 0 | 0 | 1 | 0 |
+| North of Bayreuth | 93 | 3 | 3 | 6 | 5 |
+| Krems | 78 | 9 | 6 | 2 | 2 |
+| Andorra | 280 | 22 | 17 | 38 | 27 |
+| Monaco | 237 | 12 | 15 | 13 | 14 |
+
+I designed on Utrecht, and changed two prices after I had seen the first trips on the other maps. The other trips came after the last change.
+Monaco misses the target by turns at mini-roundabouts, which count here: without those it has 8 and 5, as OSRM does. The other turns that I looked at were where a main road leaves the extract.
+On all classes of road, Meridian still turns on the spot more often than OSRM: 88 times against 42 in Leipzig. A map of Leipzig that 0.6.0 stored gets 29 on main roads until it is released again.
 
 ## Cost
 
-A map of Leipzig takes 31 MB in a service, in place of 23.
+A service's CPU for each request in Leipzig, with `stale=ok`, as the middle of six rounds. The machine was busy, and repeats differed by a tenth or more.
+The last column includes [private roads](bugs/private-address-on-motorway.md).
+
+| | 0.6.0 | Now, on its map | Now, on a new map |
+|---|--:|--:|--:|
+| By id | 44 µs | 44 | 49 |
+| By position | 141 µs | 139 | 155 |
+| With steps | 1.9 ms | 2.0 | 2.1 |
+| The same with a bearing | 1.9 ms | 2.0 | 2.4 |
+| A tour of 20 stops | 31 ms | 36 | 53 |
+| 500 cars with bearings to one place | 52 ms | 144 | 218 |
+| The cache | 23 MB | 23 | 31 |
+
+A load took 16.6 s in place of 15.1 in one pair of runs, and 37.6 in place of 41.4 in another. Graphs that are not maps are untouched.
 
 ## Wrong guesses
 
