@@ -48,6 +48,7 @@ These are the routes that turn round on the spot on a secondary road or a greate
 | Krems | 78 | 9 | 6 | 2 | 2 |
 | Andorra | 280 | 22 | 17 | 38 | 27 |
 | Monaco | 237 | 12 | 15 | 13 | 14 |
+| Campo Grande | 105 | 0 | 0 | 0 | 0 |
 
 I designed on Utrecht, and changed two prices after I had seen the first trips on the other maps. The other trips came after the last change.
 Monaco misses the target by turns at mini-roundabouts, which count here: without those it has 8 and 5, as OSRM does. The other turns that I looked at were where a main road leaves the extract.
