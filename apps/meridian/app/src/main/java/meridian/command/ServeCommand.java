@@ -149,7 +149,6 @@ public final class ServeCommand implements Callable<Integer> {
     var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, log, memory)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(service::giveUpTokens));
       System.out.println("Serving on " + service.url());
       throw new IOException(
           "the cluster no longer accepts this service (%s); start it with a new token, or on the new release"

@@ -195,7 +195,7 @@ public final class Service implements AutoCloseable {
       link.start();
       server = listen(options.host(), options.port(), routes().inSpace(space), security);
       Optional.ofNullable(link.regions()).ifPresent(regions -> regions.listensAt(url()));
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       tokens.ifPresent(TokenFeed::close);
       link.close();
       threads.close();
@@ -414,14 +414,9 @@ public final class Service implements AutoCloseable {
     return tokens.map(it -> it.ownTokenEnded).orElse(link.barred);
   }
 
-  /** Accepts no more named tokens, and tells the nodes, so that no revocation waits for it. */
-  public void giveUpTokens() {
-    tokens.ifPresent(TokenFeed::close);
-  }
-
   @Override
   public void close() {
-    giveUpTokens();
+    tokens.ifPresent(TokenFeed::close);
     threads.close();
     origins.close();
     link.close();

@@ -39,6 +39,10 @@ final class TokenFeed implements AutoCloseable {
   private final Keyring keyring;
   private final Duration lease;
   private final long id = new SecureRandom().nextLong();
+
+  /** In place before the first beat, since a service may be stopped in its warm-up. */
+  private final Thread atExit = new Thread(() -> leave().join());
+
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
   private volatile Optional<ClusterMap> latest = Optional.empty();
   private long turn;
@@ -50,6 +54,7 @@ final class TokenFeed implements AutoCloseable {
     this.keyring = keyring;
     this.lease = lease;
     keyring.endLease();
+    Runtime.getRuntime().addShutdownHook(atExit);
     client.network.execute(this::tick);
   }
 
@@ -154,5 +159,10 @@ final class TokenFeed implements AutoCloseable {
   @Override
   public void close() {
     var _ = leave().join();
+    try {
+      Runtime.getRuntime().removeShutdownHook(atExit);
+    } catch (IllegalStateException _) {
+      // The process is ending already.
+    }
   }
 }

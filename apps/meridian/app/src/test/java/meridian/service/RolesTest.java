@@ -9,6 +9,8 @@ import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Role;
 import blackboard.wire.access.Token;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -155,6 +157,26 @@ class RolesTest {
                 "POST /v1/speeds?ttl=900 " + "1,2,0\n".repeat(5),
                 "POST /v1/traffic 2,1,5\n1,1,5\n1,2,closed\n1,2,open\n1,2,reset\n2,1,reset"))
         .allMatch(request -> send(tokens.get("write"), request) == 200);
+  }
+
+  @Test
+  void aServiceThatIsStoppedAsItStartsHoldsUpNoRevocation() throws Exception {
+    access.add("brief", Role.READ, List.of("meridian"));
+    int before = listedServices();
+    Process starting =
+        launch("meridian serve --port 0 --threads 2 --credentials write --cluster " + node);
+    while (listedServices() <= before) {
+      Thread.sleep(5);
+    }
+    starting.toHandle().destroy();
+    starting.waitFor();
+
+    assertThat(access.revoke("brief", Duration.ofSeconds(20))).isTrue();
+  }
+
+  private static int listedServices() {
+    var reply = owner.client().node(node, new NodeRequest.GetServices()).join();
+    return ((NodeReply.Services) reply).services().size();
   }
 
   @Test
