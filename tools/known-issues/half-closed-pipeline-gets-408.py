@@ -20,7 +20,9 @@ def test(folder: str) -> bool:
             raise Harness("the deploy failed")
         c.must("GET", PATH)
         with socket.create_connection(("127.0.0.1", c.port + 1), timeout=60) as link:
-            link.sendall((f"{HEAD}\r\n" * (READS - 1) + f"{HEAD}Connection: close\r\n\r\n").encode())
+            link.sendall(
+                (f"{HEAD}\r\n" * (READS - 1) + f"{HEAD}Connection: close\r\n\r\n").encode()
+            )
             if not CONTROL:
                 link.shutdown(socket.SHUT_WR)
             statuses = re.findall(rb"HTTP/1.1 (\d+)", link.makefile("rb").read())
