@@ -192,6 +192,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<Integer> nodes = settings.nodes();
     launch(nodes, Deadline.inSeconds(600), true, processes::hasEndedWell);
+    restartIfLeftAlone(nodes);
     Predicate<Health> whole =
         health -> nodes.stream().allMatch(n -> health.map().isUp(n) || hasLeft(n, health.map()));
     await(whole.and(Health::available), Duration.ofMinutes(2), true);
@@ -201,6 +202,21 @@ public final class LocalCluster implements AutoCloseable {
     }
     // Replicas that have far to go catch up while the cluster serves.
     await(Health::healthy, Duration.ofSeconds(20), false);
+  }
+
+  /** A cluster's only node waits for all of its --join, which must then not name the departed. */
+  private void restartIfLeftAlone(List<Integer> nodes) {
+    ClusterMap map = probe.health().map(Health::map).orElse(null);
+    if (map == null || map.members().size() > 1) return;
+    int only = map.members().getFirst().id();
+    List<Integer> others = nodes.stream().filter(node -> node != only).toList();
+    if (nodes.contains(only)
+        && !others.isEmpty()
+        && others.stream().allMatch(processes::hasEndedWell)) {
+      stop(only);
+      folder.locked(() -> processes.start(folder.read().withNodes(List.of(only)), only));
+      launch(List.of(only), Deadline.inSeconds(600), true);
+    }
   }
 
   private boolean hasLeft(int node, ClusterMap map) {
