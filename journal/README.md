@@ -227,6 +227,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 ## Checking
 
+- [Leads that nobody has shown yet](leads.md)
 - [One simulator for the real nodes, and checkers that also judge real processes](the-simulator.md)
 - [What the simulator and the chaos runs found](what-the-simulator-found.md)
 - [Simulating the places where two features meet](where-features-meet.md)

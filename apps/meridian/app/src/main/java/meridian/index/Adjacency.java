@@ -35,7 +35,10 @@ public final class Adjacency {
 
   /** Shows the other end of each edge that leads the search on from a vertex. */
   public void forEachStep(long vertex, LongConsumer next) {
-    stepsBelow(owner(vertex), vertex, next);
+    Phantoms phantoms = tables.phantoms();
+    stepsBelow(owner(vertex), vertex, other -> {
+      if (!phantoms.has(other)) next.accept(other);
+    });
   }
 
   /** Whether a cell has an edge that was loaded or added, be it open or closed. */
@@ -131,9 +134,6 @@ public final class Adjacency {
   }
 
   private void add(LongObjectHashMap<LongArrayList> steps, long tail, long head) {
-    if (tables.phantoms().endAny(tail, head)) {
-      return;
-    }
     long from = forward ? tail : head;
     if (!steps.containsKey(from)) {
       steps.put(from, new LongArrayList());

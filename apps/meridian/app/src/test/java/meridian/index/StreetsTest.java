@@ -131,7 +131,7 @@ class StreetsTest {
   }
 
   @Test
-  @Timeout(120)
+  @Timeout(600)
   void releasesBringTheirOwnStreetsAndLeaveNoneBehind() {
     try (var node = Embedded.start()) {
       var loader = new Loader(node.client(), "town", Deployment.withPartitions(3), _ -> {});

@@ -1,5 +1,6 @@
 package blackboard.client.transport;
 
+import blackboard.wire.FormatLevel;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -229,7 +230,7 @@ public class RouterTest {
     List<ClusterMap.Space> spaces =
         specs.stream().map(spec -> new ClusterMap.Space(spec, List.of(placement))).toList();
     return new ClusterMap(
-        1, version, 1, members, placement, spaces, specs.size(), Roll.EMPTY, List.of());
+        1, version, 1, members, placement, spaces, specs.size(), Roll.EMPTY, ClusterMap.startingAt(FormatLevel.NEWEST));
   }
 
   static final class Notes implements Program {
