@@ -36,9 +36,12 @@ public final class Adjacency {
   /** Shows the other end of each edge that leads the search on from a vertex. */
   public void forEachStep(long vertex, LongConsumer next) {
     Phantoms phantoms = tables.phantoms();
-    stepsBelow(owner(vertex), vertex, other -> {
-      if (!phantoms.has(other)) next.accept(other);
-    });
+    stepsBelow(
+        owner(vertex),
+        vertex,
+        other -> {
+          if (!phantoms.has(other)) next.accept(other);
+        });
   }
 
   /** Whether a cell has an edge that was loaded or added, be it open or closed. */

@@ -1,6 +1,5 @@
 package blackboard.client.transport;
 
-import blackboard.wire.FormatLevel;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import blackboard.client.context.ClientSettings;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.wire.Envelope;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -230,7 +230,15 @@ public class RouterTest {
     List<ClusterMap.Space> spaces =
         specs.stream().map(spec -> new ClusterMap.Space(spec, List.of(placement))).toList();
     return new ClusterMap(
-        1, version, 1, members, placement, spaces, specs.size(), Roll.EMPTY, ClusterMap.startingAt(FormatLevel.NEWEST));
+        1,
+        version,
+        1,
+        members,
+        placement,
+        spaces,
+        specs.size(),
+        Roll.EMPTY,
+        ClusterMap.startingAt(FormatLevel.NEWEST));
   }
 
   static final class Notes implements Program {
