@@ -8,4 +8,7 @@
 - **Considered.** Naming the tuples for every checking constructor would close the last race, and bring the starvation to ordinary records.
 - **Cost.** One more read for a keyed take of a record with such a constructor, a set or a map.
 - **Test.** `ManyTakersTest`, `TakesAcrossUpgradesTest`.
-- **Left until [0.7.0](keyed-take-consumes-refused-tuple.md).** Takers that lacked a constant still took turns: 600 took 2.5 simulated seconds in place of 0.24.
+- **Expected to fail.** Takers that lack a constant still slow each other, as `TakesAcrossUpgradesTest.knownIssueKeyedTakersWithAnOlderEnumSlowEachOther` shows.
+  In 0.6.0, 600 of them needed 8.3 to 11.1 times as long as others (8 histories). Since a take that misses [names more](keyed-take-consumes-refused-tuple.md), they need 1.6 to 2.8 times as long: 0.50 to 0.78 simulated seconds against 0.24 to 0.33 (24 histories).
+- **A wrong guess.** One history gave a factor of 1.5, and the bug was taken for mended. But all takers still name the same 17 tuples at first, so 600 of them sent 1,357 to 2,691 takes.
+  Naming more from the start would make every lone taker read and decode hundreds of tuples, and was not tried.
