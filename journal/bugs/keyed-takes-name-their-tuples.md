@@ -9,6 +9,6 @@
 - **Cost.** One more read for a keyed take of a record with such a constructor, a set or a map.
 - **Test.** `ManyTakersTest`, `TakesAcrossUpgradesTest`.
 - **Expected to fail.** Takers that lack a constant still slow each other, as `TakesAcrossUpgradesTest.knownIssueKeyedTakersWithAnOlderEnumSlowEachOther` shows.
-  In 0.6.0, 600 of them needed 8.3 to 11.1 times as long as others (8 histories). Since a take that misses [names more](keyed-take-consumes-refused-tuple.md), they need 1.6 to 2.8 times as long: 0.50 to 0.78 simulated seconds against 0.24 to 0.33 (24 histories).
-- **A wrong guess.** One history gave a factor of 1.5, and the bug was taken for mended. But all takers still name the same 17 tuples at first, so 600 of them sent 1,357 to 2,691 takes.
+  In 0.6.0, 600 of them needed 8.3 to 11.1 times as long as others (8 histories). Since a take that misses [names more](keyed-take-consumes-refused-tuple.md), they need 1.6 to 3.2 times as long (64 histories), or about 0.6 simulated seconds against 0.27.
+- **A wrong guess.** One history gave a factor of 1.5, and the bug was taken for mended. But all takers still name the same 17 tuples at first, so 600 of them sent 1,357 to 2,691 takes (24 histories).
   Naming more from the start would make every lone taker read and decode hundreds of tuples, and was not tried.
