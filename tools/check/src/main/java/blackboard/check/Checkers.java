@@ -128,9 +128,14 @@ public final class Checkers {
     // Only a taker that vanished may leave a tuple in doubt for good.
     List<Record> gone = new ArrayList<>(taken);
     Multiset<Value> unconfirmed = values(history.unconfirmed);
-    ending.inDoubt().stream()
-        .filter(it -> unconfirmed.remove(Value.of(ending.schema(), it)))
-        .forEach(gone::add);
+    for (Record listed : ending.inDoubt()) {
+      verdict.check(
+          ATOMIC,
+          unconfirmed.remove(Value.of(ending.schema(), listed)),
+          () -> listed + " is in doubt, though no taker vanished with it");
+      gone.add(listed);
+    }
+    atMost(ATOMIC, values(gone), tracedRemovals, "was taken or is in doubt, but never left");
     Multiset<Value> lost =
         Multiset.of(overwrites.notRemovedByKey(tracedRemovals.without(values(gone).toList())));
     for (Value value : tracedRemovals.distinct()) {
