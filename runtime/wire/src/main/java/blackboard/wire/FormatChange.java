@@ -50,6 +50,8 @@ public enum FormatChange {
   PARKED_WRITES(7),
   /** A merged bag's tuple has a number beside its date, which gives the order of arrival. */
   ARRIVAL_NUMBERS(7),
+  /** Nodes guard every program's constants, so no jar asks for that. */
+  UNASKED_GUARDS(7),
   ;
 
   private final int level;

@@ -11,7 +11,7 @@ import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
 import java.util.List;
 
-/** Refuses the programs that the release of the cluster's level could not load. */
+/** Keeps programs to what the release of the cluster's level can load and guard. */
 @Internal
 public final class LevelCheck {
   private record NewMethod(Class<?> owner, String name, FormatChange change) {}
@@ -39,6 +39,12 @@ public final class LevelCheck {
                 .formatted(method.name));
       }
     }
+  }
+
+  /** A jar as it is stored at a level. */
+  public static byte[] toStore(FormatLevel level, byte[] jar) {
+    byte[] renewed = ProgramJar.renew(jar);
+    return level.has(FormatChange.UNASKED_GUARDS) ? renewed : ProgramJar.markedForGuards(renewed);
   }
 
   private static void refuseGrownInside(Layout.Type type) {
