@@ -28,3 +28,20 @@ What testers tried, what held, and what they had no time for.
 **Not tried:** a task that fails at a map's switch, and Kafka's requests.
 
 **From reading:** each restart of a node counts a dead service's lease anew, so nodes that restart more often than hourly would name it for good.
+
+## The floor, a lost control group, and announced outputs
+
+**Held,** on real processes, each once unless a count is given.
+
+- Two new nodes beside one of 0.6.0 served takes, leases, completions, watches, cursors, deploys and rollbacks, in a plain space and one in runs. 0.6.0 restored the new backups, and took all folders over again. Named tokens and a revocation outlasted the way back.
+- Monaco, released by this build before finalize, gave 400 routes of the same length on both releases' services, also after the node went back.
+- `cluster finalize` under takes and completions lost and doubled none of 428 tuples. Leases that were released in a lagging tier under 0.6.0, before finalize and after it all returned, with and without a kill of every node.
+- Two survivors founded a control group in four trials: with a command that was killed three times, with one of them paused at first, and before finalize. The old nodes left when they came back, and a new one fetched the programs.
+- About 1,770 completions with outputs on other partitions, through seven kills and pauses, left every tuple once and no key held. No key stayed held after an accepted loss either.
+
+**Not shown.**
+
+- In a tier that lagged for 20 s, a timer did slip to the next run, but `await` never reported a finish before it, in four timings. It asks again as it waits, and each question gets a later run. A timer that is due within a message's delay, or 1% of one such wait, of an `await` may still be missed.
+- "Retry all" writes a parked write anew, over whatever was confirmed since. The manual says so, and the list of parked tasks does not show that the row has changed again.
+- Before finalize, a deploy does not notice a new method of `Out` that is called through the program's own subinterface. No task can get such an object from the runtime.
+- Kafka's connectors of both releases were only compared by reading. 0.6.0 passes over the new records in `GROUP.progress`.
