@@ -1,5 +1,7 @@
 # Leads
 
+What testers tried, what held, and what they had no time for.
+
 ## Tuples in doubt, rollbacks and constants
 
 **Held.** Three nodes served HTTP and Java takers, with and without keys, on a bag, a table and a merged bag, in a plain space and one in runs.
@@ -12,7 +14,6 @@ No tuple was lost or delivered twice. Restores into other counts of partitions h
 - The reply in two packets was measured only on Linux's loopback. Other stacks may still put their acknowledgement off.
 - A row in doubt whose key a deploy has changed may go back although it was written and removed at its new key since.
 - Guards may push a method past the size that the JVM compiles.
-What testers tried, what held, and what they had no time for.
 
 ## Access, half-closed HTTP and Meridian's releases, before 0.7.0
 
@@ -45,3 +46,14 @@ What testers tried, what held, and what they had no time for.
 - "Retry all" writes a parked write anew, over whatever was confirmed since. The manual says so, and the list of parked tasks does not show that the row has changed again.
 - Before finalize, a deploy does not notice a new method of `Out` that is called through the program's own subinterface. No task can get such an object from the runtime.
 - Kafka's connectors of both releases were only compared by reading. 0.6.0 passes over the new records in `GROUP.progress`.
+
+## Doubts of the authors, before 0.7.0
+
+None of these has been shown on real processes.
+
+- **Kafka.** A group's offsets are still read from a coordinator that may be deposed, and a topic's settings from any broker. A broker that is in sync, but that the client cannot reach, holds up starts and verdicts. A reader that dies before it sets a bad record aside has its repeat judged by a newer map.
+- **Takes.** Java takes were 6 to 51% slower than on 0.6.0 in three pairs of runs at a load of 80 to 105; measure them on idle cores. A backup that is made during keyed takes lists delivered tuples as in doubt.
+- **Meridian.** A map that is released again costs a lookup by id about 11% more, and a table with bearings four times as much. Any new code that walks edges must leave out made-up vertices. A partly saved keyed request may not survive a move to doors.
+- **Clocks.** Above nine nodes only a node's partners are asked for the time, and most of those may be fast.
+- **Tests.** Since level 4 went, `WritePlansTest` and `ZeroRowsTest` no longer cover the repeat of a write without a plan. `ClusterCommandTest.aReleaseThatHasFailed…` failed twice on a busy machine; one was before it was rewritten, and the other was not traced.
+- **Not yet tried by anyone but their authors:** the Kafka fixes, turning round, the charging of memory, and dozers.
