@@ -93,7 +93,9 @@ class Theft:
         self.drawn_at += passed
         for i, seconds in enumerate(self.SECONDS):
             kept = math.exp(-passed / seconds)
-            self.drifts[i] = kept * self.drifts[i] + math.sqrt(1 - kept**2) * self.dice.gauss(0, 1)
+            self.drifts[i] = kept * self.drifts[i] + math.sqrt(1 - kept**2) * self.dice.gauss(
+                0, 1
+            )
         drift = sum(weight * each for weight, each in zip(self.WEIGHTS, self.drifts))
         return self.stuck or max(0.005, min(0.7, self.median * math.exp(1.22 * drift)))
 
@@ -175,7 +177,9 @@ def run(options: argparse.Namespace, work: Path) -> int:
         pids = " ".join(str(node.pid) for node, _ in machines)
         environment = dict(os.environ, BLACKBOARD_CLUSTER=seeds, NOISY_PIDS=pids)
         create(options, environment)
-        if options.first and (failed := subprocess.call(options.first, shell=True, env=environment)):
+        if options.first and (
+            failed := subprocess.call(options.first, shell=True, env=environment)
+        ):
             return failed
         if options.steal or options.stuck:
             thief.start()
