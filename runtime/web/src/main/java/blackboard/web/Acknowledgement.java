@@ -38,9 +38,7 @@ final class Acknowledgement {
     first = socket.counters();
   }
 
-  /**
-   * On the channel's thread. False if it will never be known; true at once if it cannot be seen.
-   */
+  /** On the channel's thread. False if it will never be known, as when the socket has closed. */
   static CompletableFuture<Boolean> of(Channel channel) {
     return HeldSocket.of(channel)
         .map(socket -> {
@@ -49,7 +47,7 @@ final class Acknowledgement {
           wait.judge(wait.first);
           return wait.result;
         })
-        .orElseGet(() -> CompletableFuture.completedFuture(true));
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 
   /** Runs an action on the channel's thread, once its latest reply awaits no acknowledgement. */

@@ -50,6 +50,9 @@ final class HeldSocket implements AutoCloseable {
   private static final int BYTES_ACKED = 120;
   private static final int INFO_BYTES = 128;
 
+  /** Zeros would say that nothing is left to acknowledge. */
+  private static final Counters UNKNOWN = new Counters(-1, 1, true);
+
   private static final Optional<Calls> CALLS = link();
 
   private final Calls calls;
@@ -88,10 +91,11 @@ final class HeldSocket implements AutoCloseable {
       MemorySegment open = arena.allocate(JAVA_INT);
       MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
       MemorySegment length = arena.allocateFrom(JAVA_INT, INFO_BYTES);
-      int _ = call(() -> (int) calls.ioctl.invokeExact(descriptor, SIOCOUTQ, open));
-      int _ =
+      int askedOpen = call(() -> (int) calls.ioctl.invokeExact(descriptor, SIOCOUTQ, open));
+      int askedInfo =
           call(() ->
               (int) calls.getsockopt.invokeExact(descriptor, IPPROTO_TCP, TCP_INFO, info, length));
+      if (askedOpen < 0 || askedInfo < 0) return UNKNOWN;
       return new Counters(
           info.get(JAVA_LONG, BYTES_ACKED),
           open.get(JAVA_INT, 0),

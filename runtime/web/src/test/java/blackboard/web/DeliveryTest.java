@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Need;
@@ -92,6 +93,14 @@ class DeliveryTest {
 
       assertThat(sent.get().get()).isFalse();
     }
+  }
+
+  @Test
+  void aSocketThatCannotBeAskedGivesNoAcknowledgement() throws Exception {
+    var channel = new EmbeddedChannel();
+    var _ = channel.close();
+
+    assertThat(Acknowledgement.of(channel).get()).isFalse();
   }
 
   /** Under TLS 1.3 a client may say that it has closed, and keep TCP open for the answer. */
