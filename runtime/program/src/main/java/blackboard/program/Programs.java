@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import blackboard.program.standins.HashFormats;
 import blackboard.api.Program;
 import blackboard.program.budget.Budget;
 import blackboard.program.budget.HeapGauge;
@@ -59,7 +60,7 @@ public final class Programs {
     });
     Schema here = load(jar, null);
     FieldKinds.checkNames(here);
-    requireAlike(here.layout().types(), typesOfCopy(code));
+    requireAlike(here.layout().types(), Constants.duringSetup(() -> typesOfGuardableCopy(code)));
     if (here.layout().types().stream().anyMatch(Layout.Type::hasRefusedProbes)) {
       ProgramCode unchecked = readingClasses(() -> UncheckedRecords.of(code));
       typesIfLoaded(unchecked)
@@ -76,16 +77,32 @@ public final class Programs {
     }
   }
 
-  private static List<Layout.Type> typesOfCopy(ProgramCode code) {
-    Class<?> main =
-        loadClasses(code, () -> Rewriter.insertShowingIdentities(code, HeapGauge.IS_SMALL));
-    return define(main, null).layout().types();
+  private static Class<?> loadCopy(ProgramCode code) {
+    return loadClasses(code, () -> Rewriter.insertShowingIdentities(code, HeapGauge.IS_SMALL));
+  }
+
+  /** Refuses a program whose tasks could change a constant past every guard. */
+  private static List<Layout.Type> typesOfGuardableCopy(ProgramCode code) {
+    Class<?> main = loadCopy(code);
+    Defined copy = defineAndFreeze(main, null);
+    List<Class<?>> classes = ((GuardedLoader) main.getClassLoader()).loadedClasses();
+    if (start(() -> Constants.changeWhenRead(classes, copy.schema))) {
+      throw new ProgramException(
+          "a LinkedHashMap in access order outlives the tasks, and each get would change it;"
+              + " use the order of insertion, or make the map inside the rule");
+    }
+    for (String name : readingClasses(() -> Rewriter.withoutRoomForGuards(code, copy.constants))) {
+      throw new ProgramException(
+          ProgramCode.shortName(name)
+              + " has a method that is too long for the checks that protect constants; split it");
+    }
+    return copy.schema.layout().types();
   }
 
   /** A program's initializers may depend on what its constructors do. */
   private static Optional<List<Layout.Type>> typesIfLoaded(ProgramCode unchecked) {
     try {
-      return Optional.of(typesOfCopy(unchecked));
+      return Optional.of(define(loadCopy(unchecked), null).layout().types());
     } catch (ProgramException _) {
       return Optional.empty();
     }
@@ -166,6 +183,7 @@ public final class Programs {
       Watchdog.watch(loader);
       // An initializer that failed inside a task would break its class until the next restart.
       MethodHandles.lookup().ensureInitialized(Hashes.class);
+      MethodHandles.lookup().ensureInitialized(HashFormats.class);
       MethodHandles.lookup().ensureInitialized(Identities.class);
       MethodHandles.lookup().ensureInitialized(Portable.class);
       for (String name : order) {

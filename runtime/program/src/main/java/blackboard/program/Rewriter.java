@@ -57,8 +57,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rewriter {
 
-  /** The lengths under which methods get every check, tried in turn until a class fits its file. */
-  private static final List<Integer> ROOMY_METHOD_BYTES = List.of(Integer.MAX_VALUE, 8 << 10, 0);
+  /**
+   * How much is added to a class.
+   *
+   * @param roomyBytes the length under which a method gets every check
+   * @param guardsAll whether the other methods still get {@link Guards}
+   */
+  private record Fit(int roomyBytes, boolean guardsAll) {}
+
+  /** Tried in turn until a class fits its file. */
+  private static final List<Fit> FITS =
+      List.of(
+          new Fit(Integer.MAX_VALUE, true),
+          new Fit(8 << 10, true),
+          new Fit(8 << 10, false),
+          new Fit(0, false));
 
   /** The JVM compiles no method of twice this length, so a longer one should not grow much. */
   private static final int COMPILED_METHOD_BYTES = 4000;
@@ -74,6 +87,7 @@ final class Rewriter {
   private final Callbacks callbacks;
   private final Set<ClassDesc> guarded;
   private final boolean hidesIdentities;
+  private final List<String> unguarded = new ArrayList<>();
 
   private Rewriter(
       ProgramCode code, Set<ClassDesc> guarded, boolean hidesIdentities, boolean smallHeap) {
@@ -99,6 +113,13 @@ final class Rewriter {
     return new Rewriter(code, Set.of(), false, smallHeap).rewriteAll();
   }
 
+  /** The classes that some node would have to load without all their guards. */
+  static List<String> withoutRoomForGuards(ProgramCode code, Set<ClassDesc> guarded) {
+    var rewriter = new Rewriter(code, guarded, true, true);
+    var _ = rewriter.rewriteAll();
+    return rewriter.unguarded;
+  }
+
   private Map<String, byte[]> rewriteAll() {
     var hierarchy = new HashMap<ClassDesc, ClassHierarchyInfo>();
     for (ClassModel type : code.classes().values()) {
@@ -122,14 +143,16 @@ final class Rewriter {
   private byte[] rewriteToFit(ClassFile files, ClassModel type) {
     for (int i = 0; ; i++) {
       try {
-        return rewrite(files, type, ROOMY_METHOD_BYTES.get(i));
+        byte[] rewritten = rewrite(files, type, FITS.get(i));
+        if (!FITS.get(i).guardsAll) unguarded.add(type.thisClass().asInternalName());
+        return rewritten;
       } catch (IllegalArgumentException e) {
-        if (i == ROOMY_METHOD_BYTES.size() - 1) throw e;
+        if (i == FITS.size() - 1) throw e;
       }
     }
   }
 
-  private byte[] rewrite(ClassFile files, ClassModel type, int roomyBytes) {
+  private byte[] rewrite(ClassFile files, ClassModel type, Fit fit) {
     var references = new References(code, guarded, type);
     ClassTransform methods =
         (builder, element) -> {
@@ -142,8 +165,7 @@ final class Rewriter {
                 method,
                 (rewritten, part) -> {
                   if (part instanceof CodeAttribute body) {
-                    boolean roomy = body.codeLength() < roomyBytes;
-                    rewritten.withCode(to -> rewrite(body, method, roomy, references, to));
+                    rewritten.withCode(to -> rewrite(body, method, fit, references, to));
                   } else {
                     rewritten.with(part);
                   }
@@ -159,9 +181,10 @@ final class Rewriter {
   private void rewrite(
       CodeAttribute body,
       MethodModel method,
-      boolean roomy,
+      Fit fit,
       References references,
       CodeBuilder to) {
+    boolean roomy = body.codeLength() < fit.roomyBytes;
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {
@@ -202,7 +225,7 @@ final class Rewriter {
         to.invokestatic(Checks.CLASS, "allocating", MTD_void);
       }
       CodeElement written = references.replace(element, to.constantPool());
-      if (roomy && written instanceof Instruction step) {
+      if ((roomy || fit.guardsAll) && written instanceof Instruction step) {
         guards.write(step, () -> writeStandIn(step, method, to));
       } else {
         writeStandIn(written, method, to);

@@ -67,6 +67,11 @@ public final class Constants {
     return survey.types();
   }
 
+  /** Whether reading would change one of a setup's constants. No task may use them afterwards. */
+  public static boolean changeWhenRead(List<Class<?>> classes, Object root) {
+    return new Survey(HIDDEN_PARTS.get(), classes, root).hasMapInAccessOrder();
+  }
+
   /** Notes what the JDK has built a function from, which no survey could find inside it. */
   void notePart(@Nullable Object whole, @Nullable Object part) {
     var parts = HIDDEN_PARTS.get();

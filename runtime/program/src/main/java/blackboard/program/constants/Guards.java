@@ -42,6 +42,7 @@ public final class Guards {
   private final Set<ClassDesc> guarded;
   private final int spare;
   private final CodeBuilder to;
+  private final ArrayLiteral literal = new ArrayLiteral();
 
   /** In a constructor, how many objects await theirs. No call can be given its own before that. */
   private int unconstructed;
@@ -66,8 +67,9 @@ public final class Guards {
 
   /** Must get every instruction in turn, with what would write it unguarded. */
   public void write(Instruction step, Runnable plain) {
+    boolean fillsLiteral = literal.isFilledBy(step);
     switch (step) {
-      case ArrayStoreInstruction store when isGuardedArray(store.typeKind()) ->
+      case ArrayStoreInstruction store when !fillsLiteral && isGuardedArray(store.typeKind()) ->
           guardElement(store.typeKind().asLoadable());
       case FieldInstruction field
           when field.opcode() == Opcode.PUTFIELD

@@ -34,7 +34,8 @@ public final class References {
           Kind.STATIC, Opcode.INVOKESTATIC,
           Kind.INTERFACE_STATIC, Opcode.INVOKESTATIC,
           Kind.VIRTUAL, Opcode.INVOKEVIRTUAL,
-          Kind.INTERFACE_VIRTUAL, Opcode.INVOKEINTERFACE);
+          Kind.INTERFACE_VIRTUAL, Opcode.INVOKEINTERFACE,
+          Kind.CONSTRUCTOR, Opcode.INVOKESPECIAL);
 
   private record Lambda(MethodTypeDesc type, InvokeInstruction call) {}
 
@@ -98,6 +99,7 @@ public final class References {
             lambda.type,
             flags,
             to -> {
+              if (lambda.call.opcode() == Opcode.INVOKESPECIAL) to.new_(lambda.call.owner()).dup();
               int slots = 0;
               for (ClassDesc type : lambda.type.parameterList()) {
                 to.loadLocal(TypeKind.from(type), slots);

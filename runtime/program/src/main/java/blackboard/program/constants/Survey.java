@@ -71,6 +71,22 @@ final class Survey {
     return types;
   }
 
+  /** Finding that out changes such a map, so this is only for a copy that no task will use. */
+  boolean hasMapInAccessOrder() {
+    return ofProgram.stream()
+        .anyMatch(it ->
+            it instanceof Map<?, ?> map && !JdkObjects.isFromScratch(map) && isInAccessOrder(map));
+  }
+
+  /** No method tells, and the map may lie behind an unmodifiable view. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isInAccessOrder(Map<?, ?> map) {
+    if (map.size() < 2 || map instanceof SortedMap) return false;
+    Object first = map.keySet().iterator().next();
+    var _ = map.get(first);
+    return map.keySet().iterator().next() != first;
+  }
+
   private static void addWithParents(@Nullable Class<?> type, Set<ClassDesc> types) {
     if (type == null) return;
     type.describeConstable().ifPresent(types::add);

@@ -95,7 +95,9 @@ public final class Portable {
   /** For {@link String#format(String, Object...)}. */
   public static String format(String pattern, Object[] values) {
     String text = String.format(LOCALE, pattern, values);
-    return values == null ? text : Identities.masked(text, Arrays.asList(values));
+    if (values == null) return text;
+    String shown = HashFormats.withoutIdentities(LOCALE, pattern, values).orElse(text);
+    return Identities.masked(shown, Arrays.asList(values));
   }
 
   /** For {@link String#formatted}. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.program.Programs;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
@@ -152,6 +154,7 @@ class ConstantsTest {
       c.random.nextInt();
       Collections.shuffle(new ArrayList<>(c.list), c.random);
       new java.math.BigInteger(8, c.random);
+      java.util.function.BiFunction<Integer, Random, Number> make = java.math.BigInteger::new; make.apply(8, c.random);
       c.buffer.get();
       c.buffer.duplicate().asIntBuffer().put(1);
       c.buffer.array()[0] = 1;
@@ -276,6 +279,52 @@ class ConstantsTest {
     for (Schema schema : List.of(first, second)) {
       assertThatThrownBy(() -> Sources.run(schema)).hasMessageContaining("outside the rule");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "Collections.unmodifiableMap(%s)"})
+  void aMapInAccessOrderCannotBeAConstant(String wrapped) {
+    String members =
+        """
+        static Map<Long, Long> make(boolean byAccess) {
+          var map = new LinkedHashMap<Long, Long>(4, 1, byAccess); map.put(1L, 1L); map.put(2L, 2L);
+          return %s;
+        }
+        """
+            .formatted(wrapped.formatted("map"));
+    String body = "make(true).get(1L); shared.get(1L);";
+    byte[] sound = Sources.rule(folder, members, "var shared = make(false);", body);
+    byte[] changing = Sources.rule(folder, members, "var shared = make(true);", body);
+
+    assertThat(Programs.loadToDeploy(sound, null).rules()).hasSize(1);
+    assertThatThrownBy(() -> Programs.loadToDeploy(changing, null))
+        .hasMessageContaining("access order");
+    assertThat(Programs.load(changing, null).rules()).as("a stored program").hasSize(1);
+  }
+
+  @Test
+  void aMethodWithALargeTableIsGuarded() {
+    Schema schema = Programs.loadToDeploy(withTableOf(""), null);
+
+    assertThatThrownBy(() -> Sources.run(schema)).hasMessageContaining("outside the rule");
+  }
+
+  @Test
+  void aMethodWithoutRoomForGuardsLoadsButIsNotDeployed() {
+    byte[] jar = withTableOf("n + ");
+
+    assertThatThrownBy(() -> Programs.loadToDeploy(jar, null)).hasMessageContaining("too long");
+    assertThat(Programs.load(jar, null).rules()).hasSize(1);
+  }
+
+  private byte[] withTableOf(String beforeEach) {
+    String table =
+        IntStream.range(1000, 7000).mapToObj(i -> beforeEach + i).collect(Collectors.joining(","));
+    String members =
+        "static final int[] SHARED = {0}; static void use(int n) { int[] table = {"
+            + table
+            + "}; Stream.of(SHARED, table).toList().get(n)[0]++; }";
+    return Sources.rule(folder, members, "", "use(0);");
   }
 
   private String codeOf(String members, String body) {

@@ -59,10 +59,20 @@ class IdentitiesTest {
         ((IntSupplier) new Node()::hashCode).getAsInt(), "" + new int[1], new Node().toString(),
         "" + new Parcel(Kind.A, new int[1]), "%s".formatted(new Node()),
         new StringBuilder().append(new int[1]), Arrays.toString(new int[1][1]),
-        Stream.of(new Node()).map(String::valueOf).toList(), new Node()
+        Stream.of(new Node()).map(String::valueOf).toList(), new Node(),
+        "%h %H %<s %1$10h".formatted(new int[1], Kind.A)
         """;
 
     assertThat(valuesOf(expressions)).isEqualTo(valuesOf(expressions));
+  }
+
+  @Test
+  void aFormatWithHashesKeepsItsOtherParts() {
+    String pattern = "%2$s %h %%h %<-6H|%d %5.2f %h %5$tY";
+    String values = "\"a\", 7, 1.5, null, java.time.LocalDate.of(2020, 1, 2)";
+
+    assertThat(valuesOf("\"" + pattern + "\".formatted(" + values + ")"))
+        .isEqualTo("[7 61 %h 61    |7  1.50 null 2020]");
   }
 
   @Test
