@@ -106,9 +106,6 @@ public final class NodeConnections {
   private static final byte[] WHO_ANSWERS =
       Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
 
-  private static final byte[] NOBODY_YET =
-      Codec.of(NodeReply.class).encode(new NodeReply.Refused(NodeReply.NOT_JOINED));
-
   /** In place of an id, for a call that is meant for whoever has the address. */
   public static final int ANY_NODE = 0;
 
@@ -491,8 +488,10 @@ public final class NodeConnections {
         return;
       }
       if (!proven && envelope instanceof Envelope.Answer answer) {
-        if (Arrays.equals(answer.body(), NOBODY_YET)) {
-          fail(NodeReply.NOT_JOINED);
+        // Only a node that has yet to join refuses to say who it is.
+        Optional<String> refusal = NodeReply.refusalIn(answer.body());
+        if (refusal.isPresent()) {
+          fail(refusal.get());
           return;
         }
         node = NodeReply.senderOf(answer.body()).orElse(ANY_NODE);
