@@ -405,8 +405,8 @@ class KeyOrderTest {
     LongStream.range(0, sales).forEach(key -> tuples.add(new Sale(key, 0)));
     Collections.addAll(tuples, new Refund(sales - 1, 1), new Refund(sales, 0));
     script.await(script.space.write(tuples));
-    var other = script.space.read(Match.of(Seen.class).at((long) sales), Duration.ofSeconds(20));
-    assertThat(script.await(other)).isPresent();
+    script.runFor(Timeline.SECONDS);
+    assertThat(script.await(script.space.read(Match.of(Seen.class).at((long) sales)))).isPresent();
     assertThat(script.await(script.space.read(Match.of(Sale.class).at(sales - 1L)))).isPresent();
     disks.forEach(SimDisk::makeRoom);
 

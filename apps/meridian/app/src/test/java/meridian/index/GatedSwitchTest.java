@@ -50,7 +50,7 @@ import org.junit.jupiter.api.Timeout;
  * Releases of one road. Each map extends it by another length, and so has its upper cells at other
  * vertices. The tests share a space, since a deploy costs more than a release.
  */
-@Timeout(600)
+@Timeout(180)
 class GatedSwitchTest {
   private static final Duration WAIT = Duration.ofSeconds(60);
   private static final String NAME = "gated";

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(600)
+@Timeout(120)
 class KeptLengthsTest {
   private static final int LINKS = 1500;
   private static final long BEND = 10_000;

@@ -69,7 +69,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-@Timeout(600)
+@Timeout(120)
 class LoaderTest {
   private static final Duration WAIT = Duration.ofSeconds(30);
   private static Embedded node;

@@ -39,7 +39,7 @@ import meridian.rules.Weights;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(600)
+@Timeout(120)
 class RivalLoadersTest {
   private static final String SPACE = "roads";
 

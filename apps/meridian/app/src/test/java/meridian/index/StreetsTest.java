@@ -131,7 +131,7 @@ class StreetsTest {
   }
 
   @Test
-  @Timeout(600)
+  @Timeout(120)
   void releasesBringTheirOwnStreetsAndLeaveNoneBehind() {
     try (var node = Embedded.start()) {
       var loader = new Loader(node.client(), "town", Deployment.withPartitions(3), _ -> {});

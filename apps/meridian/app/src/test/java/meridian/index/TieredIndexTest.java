@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cells are so small here that every tier has some. */
-@Timeout(600)
+@Timeout(180)
 class TieredIndexTest {
   private static final Duration WAIT = Duration.ofSeconds(30);
   private static Embedded node;

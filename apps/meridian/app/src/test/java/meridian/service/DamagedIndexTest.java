@@ -49,7 +49,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service answers from no index that may differ from the weights of its edges. */
-@Timeout(600)
+@Timeout(120)
 class DamagedIndexTest {
   private static final int LENGTH = 1500;
   private static final int PARTITIONS = 3;

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The requests of a topic's reader, which say where they end. */
-@Timeout(600)
+@Timeout(120)
 class FeedPlacesTest {
   private static final int VERTICES = 600;
   private static final long FEED = -0x1234_5678_9abc_def0L;

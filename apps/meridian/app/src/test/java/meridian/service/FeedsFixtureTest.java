@@ -55,7 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Every build must serve a map that 0.5.0 or 0.6.0 loaded and released again, with its doors,
  * gates, street names, way ids, zone, expiring speeds and incidents.
  */
-@Timeout(600)
+@Timeout(120)
 class FeedsFixtureTest {
   private static final String FIXTURE = "fed-space-5.zip";
   private static final String NEWEST_FIXTURE = "fed-space-6.zip";

@@ -27,7 +27,7 @@ import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** What {@link RandomFeedsTest} does not reach: maps, repeats, bad input and an earlier release. */
-@Timeout(600)
+@Timeout(120)
 class FeedsTest {
   private static final String[] KEY = {"Idempotency-Key", "once"};
 

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a feed writes at a node, and not through a service. Every tier has cells here. */
-@Timeout(600)
+@Timeout(180)
 class HandmadeTuplesTest {
   private static final int SIDE = 14;
 

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** OSRM's API, on a high street that leads east to a roundabout and on to a motorway. */
-@Timeout(600)
+@Timeout(120)
 class OsrmTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final String ROUTE = "/route/v1/driving/";

@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
 /** A list's later pages are of the map of its first, at whichever service, or are refused. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
-@Timeout(600)
+@Timeout(120)
 class PagesTest {
   private static final String SPACE = "roads";
   private static final String REACH = "/v1/reach?origin=depot&page_size=100";

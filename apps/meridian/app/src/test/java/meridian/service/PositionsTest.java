@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What replies say of positions on a scrap of road, and on a road that is closed. */
-@Timeout(600)
+@Timeout(120)
 class PositionsTest {
   private static final String SHOP = "0.0025,0.0";
   private static final String HOUSE = "0.0095,0.0";

@@ -72,7 +72,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One map takes another's place, as a service's callers see it. */
-@Timeout(600)
+@Timeout(120)
 class ReleaseTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final int LENGTH = 1500;

@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A space that a release loaded, with its rules and some traffic, must be served by every later
  * build. A fixture is its backup, and the requests that followed with that release's answers.
  */
-@Timeout(600)
+@Timeout(120)
 class ReleasedSpaceTest {
   private static final String FIXTURE = "loaded-space-1.zip";
 

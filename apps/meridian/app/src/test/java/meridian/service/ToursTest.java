@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Tours with stops on roads that a car cannot come back to. */
-@Timeout(600)
+@Timeout(120)
 class ToursTest {
   private static final String ROAD = "highway=residential";
   private static final String ONE_WAY = ROAD + ",oneway=yes";

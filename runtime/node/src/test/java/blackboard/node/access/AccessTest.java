@@ -475,14 +475,9 @@ class AccessTest {
     new Access(cluster.owner.client()).revoke("nobody", LONG);
   }
 
-  /** A token's end closes its connections, and the client may not have noticed that yet. */
   private static int takeFrom(String space, String token) {
     String take = "POST /v1/spaces/%s/tuples/Note/take?id=-1".formatted(space);
-    return cluster
-        .send(token, take)
-        .exceptionallyCompose(_ -> cluster.send(token, take))
-        .join()
-        .statusCode();
+    return cluster.sendOnNewConnection(token, take).statusCode();
   }
 
   @Test

@@ -106,13 +106,24 @@ final class SecureCluster implements AutoCloseable {
 
   /** Sends a request, written as "METHOD PATH" or "METHOD PATH BODY". */
   CompletableFuture<HttpResponse<String>> send(String token, String line) {
+    return send(http, token, line);
+  }
+
+  /** The end of a token closes its connections, which a pool may not have noticed yet. */
+  HttpResponse<String> sendOnNewConnection(String token, String line) {
+    try (var own = HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
+      return send(own, token, line).join();
+    }
+  }
+
+  private CompletableFuture<HttpResponse<String>> send(HttpClient by, String token, String line) {
     String[] parts = line.split(" ", 3);
     var request =
         HttpRequest.newBuilder(URI.create(server.url() + parts[1]))
             .method(
                 parts[0], HttpRequest.BodyPublishers.ofString(parts.length > 2 ? parts[2] : ""));
     if (!token.isEmpty()) request.header("Authorization", "Bearer " + token);
-    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    return by.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
   @Override
