@@ -10,3 +10,4 @@
   So such a tuple still has no age, as the manual says of its order at a key. If a deploy takes the merge away just then, it counts as arriving at that deploy, behind all others. Tuples that arrive while their rule is paused do get numbers.
 - **Also considered.** Numbering that backlog from the leader's tasks when a deploy holds the space. A failover forgets their order, so it would only have narrowed the case, at a cost to every hold.
 - **Tests.** `RestoredOrderTest`: one write, a later index, a later merge, a restore and a cancelled take all failed before.
+- **Ruling.** That last case stood among the wrong answers for a while. It is none: 0.6.0's manual already said that a merged tuple has no age, and the page on sorting says when such a tuple counts as arriving.
