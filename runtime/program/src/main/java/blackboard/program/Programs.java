@@ -1,6 +1,5 @@
 package blackboard.program;
 
-import blackboard.program.standins.HashFormats;
 import blackboard.api.Program;
 import blackboard.program.budget.Budget;
 import blackboard.program.budget.HeapGauge;
@@ -13,6 +12,7 @@ import blackboard.program.error.ProgramException;
 import blackboard.program.purity.IdentityHashes;
 import blackboard.program.purity.Initializers;
 import blackboard.program.purity.Purity;
+import blackboard.program.standins.HashFormats;
 import blackboard.program.standins.Hashes;
 import blackboard.program.standins.Identities;
 import blackboard.program.standins.Portable;

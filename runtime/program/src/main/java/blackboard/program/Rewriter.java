@@ -179,11 +179,7 @@ final class Rewriter {
   }
 
   private void rewrite(
-      CodeAttribute body,
-      MethodModel method,
-      Fit fit,
-      References references,
-      CodeBuilder to) {
+      CodeAttribute body, MethodModel method, Fit fit, References references, CodeBuilder to) {
     boolean roomy = body.codeLength() < fit.roomyBytes;
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
