@@ -185,6 +185,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Drawing isochrones](drawing-isochrones.md)
 - [A map in columns](a-map-in-columns.md)
 - [Two billion edges within every limit](two-billion-edges-within-limits.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Wide cells in tiles](wide-cells-in-tiles.md)
 - [Following the top](following-the-top.md)
 - [Slow and new services](slow-and-new-services.md)

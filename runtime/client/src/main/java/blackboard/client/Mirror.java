@@ -10,6 +10,7 @@ import blackboard.client.mirror.LateRows;
 import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
+import blackboard.net.TimelineFile;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import java.time.Duration;
@@ -407,10 +408,12 @@ public final class Mirror implements AutoCloseable {
 
   private void step() {
     if (ended != null) return;
+    long startNanos = open.client.network.nanos();
     Futures.when(
         Futures.guarded(() -> following().step(Objects.requireNonNull(latest), () -> announced)),
         view -> {
           publish(view);
+          TimelineFile.OWN.note("view", view.version(), (open.client.network.nanos() - startNanos) / 1000);
           stepping.set(false);
           follow();
         },

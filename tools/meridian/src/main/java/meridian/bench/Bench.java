@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import blackboard.net.TimelineFile;
 import blackboard.web.WebServer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -369,6 +370,7 @@ public final class Bench {
   private void watch(Shared shared) {
     progress.accept("Warming up for " + plan.warmUpSeconds() + " s");
     shared.clock.sleepUntil(0);
+    TimelineFile.OWN.note("measuring", plan.seconds() * 1_000_000L);
     meter.read();
     long rows = shared.savedRows.sum();
     long answers = shared.answered.sum();

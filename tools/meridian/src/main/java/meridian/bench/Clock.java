@@ -14,6 +14,10 @@ record Clock(long zeroNanos) {
     }
   }
 
+  long microsSince(double second) {
+    return (long) ((now() - second) * 1e6);
+  }
+
   double now() {
     return (double) (System.nanoTime() - zeroNanos) / 1e9;
   }

@@ -2,6 +2,7 @@ package meridian.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import blackboard.net.TimelineFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,8 @@ final class LookupLane {
   private static final byte[] BEFORE_RUN = "{\"run\":".getBytes(US_ASCII);
 
   private static final int DRAWN_TOGETHER = 32;
+
+  private static final int REQUESTS_PER_NOTE = 512;
 
   private record Due(Lookup lookup, double second) {}
 
@@ -91,6 +94,7 @@ final class LookupLane {
   private final class Outstanding implements HttpPool.Listener {
     private final List<Due> batch;
     private final int service;
+    private double sentAt;
 
     Outstanding(List<Due> batch, int service) {
       this.batch = batch;
@@ -99,14 +103,19 @@ final class LookupLane {
 
     @Override
     public void sent() {
-      double now = shared.clock.now();
+      sentAt = shared.clock.now();
       for (Due one : batch) {
-        delays.lateness.add(now - one.second(), one.second() < 0 ? 0 : 1);
+        delays.lateness.add(sentAt - one.second(), one.second() < 0 ? 0 : 1);
       }
     }
 
     @Override
     public void replied(int status, byte[] body) {
+      if (status == 200 && TimelineFile.OWN.isKept() && random.nextInt(REQUESTS_PER_NOTE) == 0) {
+        Due first = batch.getFirst();
+        TimelineFile.OWN.note("lookup", service, first.lookup().kind().ordinal(),
+            shared.clock.microsSince(first.second()), shared.clock.microsSince(sentAt));
+      }
       List<byte[]> routes =
           status != 200
               ? List.of()

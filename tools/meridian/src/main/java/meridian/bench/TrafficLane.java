@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import blackboard.net.TimelineFile;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.netty.channel.EventLoop;
@@ -29,6 +30,7 @@ final class TrafficLane {
   private static final int RETRY_MILLIS = 100;
   private static final int MAX_OPEN = 300;
   private static final int MAX_DRAWS_AT_ONCE = 16;
+  private static final int REQUESTS_PER_NOTE = 8;
 
   /** A request that is this late at the end is never sent, and counts as failed. */
   private static final int GRACE_SECONDS = 10;
@@ -186,6 +188,9 @@ final class TrafficLane {
         }
       }
       lastRun = Math.max(lastRun, request.lastRun());
+      if (request.number % REQUESTS_PER_NOTE == 0) {
+        TimelineFile.OWN.note("update", request.lastRun(), shared.clock.microsSince(request.due));
+      }
       shared.savedRows.add(request.edges.length);
     } else {
       shared.refused(200, JsonMapper.shared().writeValueAsBytes(receipt.rejected().getFirst()));

@@ -308,7 +308,8 @@ final class SimNode {
                 () -> 0,
                 () -> 0,
                 () -> new Processor(100 * processorStretch, 0),
-                new Events()));
+                new Events(),
+                blackboard.wire.Timeline.NONE));
     world.network().listen(self, node);
   }
 

@@ -45,7 +45,7 @@ final class LocalSpace implements Surroundings {
   private final AgreedClock clock;
   private final Runnable wake;
   private final Quota quota;
-  private final SpaceDelays delays = new SpaceDelays();
+  private final SpaceDelays delays;
 
   /** What a test skipped before this space was made has not passed for its instants. */
   private final long skippedBeforeNanos;
@@ -96,6 +96,7 @@ final class LocalSpace implements Surroundings {
     this.clock = clock;
     this.wake = wake;
     quota = new Quota(parts.memory());
+    delays = new SpaceDelays(parts.timeline());
     skippedBeforeNanos = parts.skippedNanos().getAsLong();
   }
 

@@ -7,6 +7,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
+import blackboard.wire.Timeline;
 import blackboard.wire.memory.Account;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -41,7 +42,8 @@ public record NodeParts(
     LongSupplier skippedNanos,
     LongSupplier cpuNanos,
     Supplier<Processor> processor,
-    NodeEvents events) {
+    NodeEvents events,
+    Timeline timeline) {
   /** Why the disk or the heap has no room for more tuples, if so. Any thread may ask. */
   public Optional<String> full() {
     Optional<String> disk = storage.full();

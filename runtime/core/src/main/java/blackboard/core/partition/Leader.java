@@ -22,6 +22,7 @@ import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.Group;
+import blackboard.wire.Timeline;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -67,6 +68,10 @@ final class Leader {
   private final Tracker tracker;
   private final Cutting cutting;
   private final RunClock runClock;
+
+  /** Absent unless the process keeps a timeline. */
+  private final @Nullable ShareClock shareClock;
+
   private long busyNanos;
 
   /** Whether the last batch has left its effects to be proposed with those of the next. */
@@ -99,6 +104,8 @@ final class Leader {
     tracker = parts.tracker;
     cutting = parts.cutting;
     runClock = new RunClock(surroundings.delays().runs);
+    Timeline timeline = surroundings.delays().timeline;
+    shareClock = timeline.isKept() ? new ShareClock(timeline, context, log) : null;
   }
 
   void receive(int from, Message.Mail mail) {
@@ -158,9 +165,18 @@ final class Leader {
 
   /** Runs one batch, and returns the milliseconds until the next is due. */
   long step() {
-    if (!mayBeginBatch()) {
-      return Long.MAX_VALUE;
+    if (shareClock == null || !parts.isInRuns()) {
+      return mayBeginBatch() ? batch() : Long.MAX_VALUE;
     }
+    shareClock.turnBegins(surroundings.nanos());
+    boolean begins = mayBeginBatch();
+    long waitMillis = begins ? batch() : Long.MAX_VALUE;
+    ShareClock.Wait next = waitMillis == 0 ? ShareClock.Wait.THREAD : ShareClock.Wait.INPUT;
+    shareClock.turnEnds(ledger.phase(), begins ? next : ShareClock.Wait.LOG, surroundings.nanos());
+    return waitMillis;
+  }
+
+  private long batch() {
     long startNanos = parts.readClock();
     Optional<Loaded> loaded = surroundings.program();
     long dueMillis;
@@ -479,6 +495,9 @@ final class Leader {
     Phase phase = ledger.phase();
     boolean asks = parts.isInRuns() && !parts.opening.isKnown(phase);
     Report own = report.make(loaded);
+    if (shareClock != null) {
+      shareClock.reports(own);
+    }
     // A space that is being restored is still at revision 0, and is not meant to begin a run.
     if (parts.isInRuns() && phase.revision() > 0) {
       runClock.note(ledger.standing(), own.wantsRun(), surroundings.nanos());

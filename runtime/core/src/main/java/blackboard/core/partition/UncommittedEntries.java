@@ -32,6 +32,7 @@ final class UncommittedEntries {
   private volatile Store newest;
   private int guessedBytes = 64;
   private long bytesInFlight;
+  private long proposedBytes;
   private long droppedBytes;
   private long committedCount;
   private long closed = Long.MIN_VALUE;
@@ -64,6 +65,11 @@ final class UncommittedEntries {
     return committedCount + proposals.size();
   }
 
+  /** Their size. */
+  long proposedBytes() {
+    return proposedBytes;
+  }
+
   long committedCount() {
     return committedCount;
   }
@@ -88,6 +94,7 @@ final class UncommittedEntries {
     droppedBytes += live.droppedBytes();
     proposals.add(new Proposal(state, phase, entry.length, live.takeDropped(), clock.getAsLong()));
     bytesInFlight += entry.length;
+    proposedBytes += entry.length;
     // Followers serve only snapshots, and so only an entry that closes a version is news to
     // readers.
     if (header.closed() == closed) {

@@ -10,6 +10,7 @@ import blackboard.core.room.Surroundings;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
+import blackboard.wire.Timeline;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Alone implements Surroundings, Leadership {
   long tickNanos;
 
   Schema schema;
+  SpaceDelays delays = new SpaceDelays(Timeline.NONE);
   SpaceSpec spec = SPEC;
   long queueBytes = 32 << 20;
 
@@ -100,7 +102,7 @@ final class Alone implements Surroundings, Leadership {
 
   @Override
   public SpaceDelays delays() {
-    return new SpaceDelays();
+    return delays;
   }
 
   @Override

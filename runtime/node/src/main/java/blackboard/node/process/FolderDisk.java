@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import blackboard.core.log.Disk;
 import blackboard.core.log.Identity;
+import blackboard.net.TimelineFile;
 import blackboard.net.UsersFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,11 +21,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A real data folder, locked against other nodes for as long as this is open. */
 public final class FolderDisk implements Disk, AutoCloseable {
+  private static final int SYNCS_PER_NOTE = 16;
   private static final String LOCK_FILE = "lock";
 
   /** The JDK copies a heap buffer whole to native memory, which each thread then keeps. */
@@ -281,7 +284,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     @Override
     public void sync() {
       try {
+        long startNanos = System.nanoTime();
         channel.force(false);
+        if (TimelineFile.OWN.isKept() && ThreadLocalRandom.current().nextInt(SYNCS_PER_NOTE) == 0) {
+          TimelineFile.OWN.note("sync", (System.nanoTime() - startNanos) / 1000);
+        }
       } catch (IOException e) {
         throw failure("sync", path, e);
       }

@@ -20,6 +20,7 @@ import blackboard.net.Credentials;
 import blackboard.net.Fatal;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;
+import blackboard.net.TimelineFile;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.budget.Budget;
@@ -302,7 +303,8 @@ public final class RunningNode implements AutoCloseable {
             skippedNanos::get,
             RunningNode::cpuNanos,
             new RunQueue(background, Math.max(1, settings.cores())),
-            events(bound.address()));
+            events(bound.address()),
+            TimelineFile.OWN);
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);
     bound.accept(node, log);
     watch();
