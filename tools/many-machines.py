@@ -96,7 +96,12 @@ class Part:
         urls = ",".join(f"https://{self.address(host, SERVICE)}" for host in options.services)
         flags = [options.graph, "--seed", self.seed, "--url", urls]
         if self.me == first:
-            flags += ["--drivers", len(options.drivers), "--listen", self.address(options.bind, DRIVER)]
+            flags += [
+                "--drivers",
+                len(options.drivers),
+                "--listen",
+                self.address(options.bind, DRIVER),
+            ]
             flags += ["--untouched", "--by-region", "--timeline", *shlex.split(options.bench)]
         else:
             flags += ["--join", f"https://{self.address(first, DRIVER)}"]
@@ -154,7 +159,9 @@ def main() -> None:
     add("step", choices=("start", "pack", "stop"))
     add("--me", required=True, help="this machine, as the lists name it")
     add("--bin", type=Path, required=True, help="a release's bin folder")
-    add("--credentials", type=Path, required=True, help="made for all services and the first driver")
+    add(
+        "--credentials", type=Path, required=True, help="made for all services and the first driver"
+    )
     add("--work", type=Path, required=True, help="for the data, the logs and the timelines")
     add("--out", type=Path, required=True, help="for their packed copies")
     add("--graph", required=True, metavar="generated:EDGES:SEED")

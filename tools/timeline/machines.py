@@ -19,11 +19,19 @@ def print_use(job: Job) -> None:
         pauses = [it for each in job.role(role) for at, it in each.pauses.spans if job.covers(at)]
         syncs = [it for each in job.role(role) for at, it in each.notes("sync") if job.covers(at)]
         row: list[object] = [role, len(machines), sum(it.cores for it in machines)]
-        for name, unit in (("busy", 0.01), ("stolen", 0.01), ("in", 1e6), ("out", 1e6), ("disk", 1e6)):
+        for name, unit in (
+            ("busy", 0.01),
+            ("stolen", 0.01),
+            ("in", 1e6),
+            ("out", 1e6),
+            ("disk", 1e6),
+        ):
             values = [use[name] / unit for use in uses if use[name] >= 0]
             row.append(f"{mean(values):.0f} / {quantile(values, 1):.0f}")
         for millis in (trips, [micros / 1000 for micros in syncs], pauses):
-            row.append(f"{quantile(millis, 0.5):.1f} / {quantile(millis, 0.99):.1f}" if millis else "")
+            row.append(
+                f"{quantile(millis, 0.5):.1f} / {quantile(millis, 0.99):.1f}" if millis else ""
+            )
         rows += [row] if machines else []
     print("Machines. Pairs are the mean and the most, or for ms the p50 and the p99:\n")
     head = ["role", "machines", "cores", "% busy", "% stolen", "MB/s in", "out", "to disk"]

@@ -63,7 +63,9 @@ class Machine:
         quickest: dict[int, tuple[int, int]] = {}
         pings = [list(map(int, ping)) for ping in self.lines.get("ping", [])]
         for at, _, trip, lead in pings:
-            quickest[at // CLOCK_SPAN] = min(quickest.get(at // CLOCK_SPAN, (trip, lead)), (trip, lead))
+            quickest[at // CLOCK_SPAN] = min(
+                quickest.get(at // CLOCK_SPAN, (trip, lead)), (trip, lead)
+            )
         self.leads = {span: lead for span, (_, lead) in quickest.items()}
         self.usual_lead = statistics.median(self.leads.values() or [0])
         self.trips = [(self.time(at), trip / 1000) for at, _, trip, _ in pings]
@@ -103,7 +105,9 @@ class Process:
         self.pauses, self.collections = self.spans("pause"), self.spans("collection")
 
     def notes(self, kind: str) -> list[list]:
-        return [[self.machine.time(int(at)), *map(int, rest)] for at, *rest in self.lines.get(kind, [])]
+        return [
+            [self.machine.time(int(at)), *map(int, rest)] for at, *rest in self.lines.get(kind, [])
+        ]
 
     def spans(self, kind: str) -> Spans:
         return Spans((note[0], note[-1] / 1000) for note in self.notes(kind))

@@ -1,4 +1,4 @@
-"""The phases of a run: when its machines finished each, what they did, and why the last was last."""
+"""The phases of a run: when its machines finished each, what they did, and why one was last."""
 
 import collections
 import dataclasses

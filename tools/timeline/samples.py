@@ -85,8 +85,14 @@ def circumstances(job: Job) -> dict[str, Callable[[Lookup], bool]]:
         "the service's machine lost 20%": lambda it: use(it.service, it)["stolen"] >= STOLEN,
         "the service's machine was under 15% idle": lambda it: is_full(it.service, it),
         "the service's next ping took 10 ms": lambda it: pings_slowly(it.service, it.sent),
-        "the service was collecting": lambda it: it.service.collections.overlap(it.sent, it.sent + 1) > 0,
-        "the service was taking up a run": lambda it: steps[it.service].overlap(it.sent, it.sent + 1) > 0,
+        "the service was collecting": lambda it: it.service.collections.overlap(
+            it.sent, it.sent + 1
+        )
+        > 0,
+        "the service was taking up a run": lambda it: steps[it.service].overlap(
+            it.sent, it.sent + 1
+        )
+        > 0,
     }
 
 
