@@ -413,7 +413,8 @@ public final class Mirror implements AutoCloseable {
         Futures.guarded(() -> following().step(Objects.requireNonNull(latest), () -> announced)),
         view -> {
           publish(view);
-          TimelineFile.OWN.note("view", view.version(), (open.client.network.nanos() - startNanos) / 1000);
+          TimelineFile.OWN.note(
+              "view", view.version(), (open.client.network.nanos() - startNanos) / 1000);
           stepping.set(false);
           follow();
         },

@@ -1,8 +1,8 @@
 package blackboard.wire;
 
 /**
- * Where a process notes what took its time, for {@code tools/timeline}. Nothing depends
- * on it. Any thread may use it.
+ * Where a process notes what took its time, for {@code tools/timeline}. Nothing depends on it. Any
+ * thread may use it.
  */
 public interface Timeline {
   Timeline NONE = new Timeline() {};

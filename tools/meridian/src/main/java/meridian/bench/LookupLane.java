@@ -113,8 +113,12 @@ final class LookupLane {
     public void replied(int status, byte[] body) {
       if (status == 200 && TimelineFile.OWN.isKept() && random.nextInt(REQUESTS_PER_NOTE) == 0) {
         Due first = batch.getFirst();
-        TimelineFile.OWN.note("lookup", service, first.lookup().kind().ordinal(),
-            shared.clock.microsSince(first.second()), shared.clock.microsSince(sentAt));
+        TimelineFile.OWN.note(
+            "lookup",
+            service,
+            first.lookup().kind().ordinal(),
+            shared.clock.microsSince(first.second()),
+            shared.clock.microsSince(sentAt));
       }
       List<byte[]> routes =
           status != 200

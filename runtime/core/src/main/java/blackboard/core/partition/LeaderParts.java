@@ -90,7 +90,8 @@ final class LeaderParts {
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
     indexBuilder = new IndexBuilder(context, ledger, surroundings);
-    tracker = new Tracker(context, ledger, log, outgoing, revisions, new StageClock(surroundings), term);
+    tracker =
+        new Tracker(context, ledger, log, outgoing, revisions, new StageClock(surroundings), term);
     opening = new Opening(context, receivers, tracker::opening);
     cutting = new Cutting(context, outgoing);
     runQuestions = new RunQuestions(ledger, outgoing);

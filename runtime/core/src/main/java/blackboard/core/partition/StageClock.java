@@ -28,7 +28,9 @@ final class StageClock {
       // A new coordinator cannot tell when the stage that it finds began.
       byTier.put(tier, new Begun(phase, nowNanos, last != null));
       if (last != null && last.wasSeen && last.phase.isAdmitted()) {
-        surroundings.delays().noteStage(tier, last.phase.version(), last.phase.stage(), nowNanos - last.nanos);
+        surroundings
+            .delays()
+            .noteStage(tier, last.phase.version(), last.phase.stage(), nowNanos - last.nanos);
       }
     }
   }

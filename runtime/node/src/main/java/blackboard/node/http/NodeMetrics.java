@@ -74,12 +74,17 @@ final class NodeMetrics {
         "How long each leader here waited for each run to end.",
         space,
         readings.delays().runs);
-    readings.delays().stages.forEach((stage, delays) ->
-        metrics.histogram(
-            PREFIX + "stage_seconds",
-            "How long each stage of each tier took, while the coordinator was here.",
-            space.add("tier", String.valueOf(stage.tier())).add("stage", String.valueOf(stage.stage())),
-            delays));
+    readings
+        .delays()
+        .stages
+        .forEach((stage, delays) ->
+            metrics.histogram(
+                PREFIX + "stage_seconds",
+                "How long each stage of each tier took, while the coordinator was here.",
+                space
+                    .add("tier", String.valueOf(stage.tier()))
+                    .add("stage", String.valueOf(stage.stage())),
+                delays));
   }
 
   private void addNode(NodeStatus status) {
