@@ -7,7 +7,6 @@ from urllib.parse import urlsplit
 from notes import Job, Process, mean, print_table, quantile
 from runs import STOLEN, Run
 
-FAR_KINDS = (2, 5)
 SLOW_PING_MILLIS = 10
 
 
@@ -37,7 +36,7 @@ def print_updates(job: Job, runs: dict[int, Run]) -> None:
 class Lookup:
     driver: Process
     service: Process
-    kind: int
+    is_far: bool
     due: float
     sent: float
     answered: float
@@ -58,9 +57,9 @@ def read_lookups(job: Job) -> list[Lookup]:
     lookups = []
     for driver in job.role("driver"):
         services = [service_at(job, url) for url in driver.flag("--url")]
-        for at, index, kind, delay, away in driver.notes("lookup"):
+        for at, index, far, delay, away in driver.notes("lookup"):
             if job.covers(due := at - delay / 1000) and (service := services[index]):
-                lookups.append(Lookup(driver, service, kind, due, at - away / 1000, at))
+                lookups.append(Lookup(driver, service, far == 1, due, at - away / 1000, at))
     return lookups
 
 
@@ -78,7 +77,7 @@ def circumstances(job: Job) -> dict[str, Callable[[Lookup], bool]]:
         return process.machine.worst_ping(moment, moment) > SLOW_PING_MILLIS
 
     return {
-        "it may cross the country": lambda it: it.kind in FAR_KINDS,
+        "it may cross the country": lambda it: it.is_far,
         "the driver sent it 10 ms late": lambda it: it.sent - it.due > 10,
         "the driver's machine lost 20%": lambda it: use(it.driver, it)["stolen"] >= STOLEN,
         "the driver's next ping took 10 ms": lambda it: pings_slowly(it.driver, it.due),

@@ -116,7 +116,7 @@ final class LookupLane {
         TimelineFile.OWN.note(
             "lookup",
             service,
-            first.lookup().kind().ordinal(),
+            first.lookup().kind().isFar() ? 1 : 0,
             shared.clock.microsSince(first.second()),
             shared.clock.microsSince(sentAt));
       }

@@ -5,6 +5,8 @@ import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.wire.Timeline;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ final class ShareClock {
   private static final class Spent {
     final Phase phase;
     final long bytesBefore;
-    final long[] waitedNanos = new long[Wait.values().length];
+    final Map<Wait, Long> waitedNanos = new EnumMap<>(Wait.class);
     long workedNanos;
     long computedNanos;
     @Nullable Report reported;
@@ -59,7 +61,7 @@ final class ShareClock {
   void turnBegins(long nowNanos) {
     noteCommitted(nowNanos);
     if (spent != null) {
-      spent.waitedNanos[waitsFor.ordinal()] += nowNanos - sinceNanos;
+      spent.waitedNanos.merge(waitsFor, nowNanos - sinceNanos, Long::sum);
     }
     sinceNanos = nowNanos;
     threadNanos = timeline.threadNanos();
@@ -106,9 +108,9 @@ final class ShareClock {
       log.proposedBytes() - share.bytesBefore,
       share.workedNanos / 1000,
       share.computedNanos / 1000,
-      share.waitedNanos[Wait.INPUT.ordinal()] / 1000,
-      share.waitedNanos[Wait.THREAD.ordinal()] / 1000,
-      share.waitedNanos[Wait.LOG.ordinal()] / 1000,
+      share.waitedNanos.getOrDefault(Wait.INPUT, 0L) / 1000,
+      share.waitedNanos.getOrDefault(Wait.THREAD, 0L) / 1000,
+      share.waitedNanos.getOrDefault(Wait.LOG, 0L) / 1000,
       0
     };
   }
