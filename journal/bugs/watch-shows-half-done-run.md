@@ -17,7 +17,9 @@ A client can hear that a run has finished before a partition does. A poll that w
 A watch ends if the rows that one run changes outgrow its room, where a quick reader could keep up before. Meridian and mirrors use no watches.
 
 **Left.** Until `cluster finalize` the marks cannot be stored, and watches behave as in 0.5.0.
-Both costs above are open bugs: see `large-run-ends-watch` and `WatchesInRunsTest.knownIssueAnEmptyPollDuringARunNeedsPartitionZero`.
+The poll's cost is an open bug: see `WatchesInRunsTest.knownIssueAnEmptyPollDuringARunNeedsPartitionZero`.
+The other was mended later. A run holds at most one event for each row, so a watched table now adds three times its own size to the 48 MiB, within the node's room for readers.
+To drop the fixed bound altogether would have let any slow reader of a bag fill a quarter of the heap on every replica.
 
 **Test.** `WatchesInRunsTest`. In a space with runs, the serial replay now requires each row's value at the end of each run, not after each task.
 At first it still allowed half-done values, and several events for a row in one run, as a second model found by reading it. In a cluster that begins finalized it now allows neither (`ArrivalsTest`).

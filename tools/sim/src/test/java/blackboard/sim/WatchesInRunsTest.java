@@ -73,6 +73,40 @@ class WatchesInRunsTest {
     }
   }
 
+  record Page(long id, String text) {}
+
+  record Fill(long id) {}
+
+  @Test
+  void aRunMayChangeMoreThanAWatchMayLag() {
+    Program filling =
+        rules -> {
+          rules.inRuns();
+          var ids = rules.hashed(Long.class);
+          var pages = rules.table(Page.class, ids, Page::id);
+          var fills = rules.bag(Fill.class, ids, Fill::id);
+          rules
+              .rule("fill", fills)
+              .with(pages.slot())
+              .fire((fill, page, out) -> {
+                page.set(new Page(fill.id, "x".repeat(100_000)));
+                if (fill.id > 1) out.emit(fills, new Fill(fill.id - 1));
+              });
+        };
+    Script script = new Script(1, 1, filling, 2L << 30);
+    String cursor = script.await(script.space.watch(Match.of(Page.class)));
+    script.await(script.space.write(new Fill(600)));
+    script.finish();
+
+    var seen = new ArrayList<Long>();
+    Events<Page> events;
+    do {
+      events = script.await(script.space.poll(cursor, Page.class, Duration.ZERO));
+      cursor = events.cursor();
+    } while (seen.addAll(events.tuples().stream().map(Page::id).toList()));
+    assertThat(seen).hasSize(600).doesNotHaveDuplicates();
+  }
+
   @Test
   void noFailoverLetsOutAHalfDoneRowOrLosesAFinishedOne() {
     Script script = new Script(3, 2, new Hops());
