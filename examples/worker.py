@@ -14,12 +14,14 @@ import sys
 import time
 import urllib.error
 import urllib.request
-import uuid
 
 
 def post(spaces: list[str], path: str, body: dict) -> dict:
-    """Stays with a node until it fails. The one key makes all the attempts apply once."""
-    headers = {"Content-Type": "application/json", "Idempotency-Key": str(uuid.uuid4())}
+    """Stays with a node until it fails.
+
+    It needs no idempotency key: a lease whose reply is lost runs out, and a completion counts once.
+    """
+    headers = {"Content-Type": "application/json"}
     for _ in range(100):
         request = urllib.request.Request(spaces[0] + path, json.dumps(body).encode(), headers)
         try:
