@@ -72,4 +72,4 @@ Since then it stands only if no survivor has a later log, so its data is the bes
 
 The rule also took each node to have one folder; see [one seat, many folders](one-seat-many-folders.md).
 
-A node that reboots beside a dead partner still waits for it. The script `reboot-beside-dead-partner-waits` shows that.
+A node that reboots beside a dead partner waits for it, [and must](bounds/a-reboot-beside-a-dead-partner.md).

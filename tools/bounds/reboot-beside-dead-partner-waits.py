@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-# One node of three dies, and the machine of a second crashes and returns with its whole disk. Those
-# two are a majority with every write, so they should serve. CONTROL=1 ends only its process.
+# One node of three dies, and the machine of a second crashes and returns with its whole disk. That
+# cannot be told from an old copy, so the two wait, and serve every row once the third is back.
+# CONTROL=1 ends only its process, and then they serve at once.
 
 import time
 
@@ -22,6 +23,11 @@ def main() -> bool:
     found = until(lambda: rows(0), 35)
     say(report(0, 1))
     need(nodes[1].alive() and nodes[2].alive(), "a node has stopped")
+    if not CONTROL:
+        if found is not None:
+            return False
+        nodes[3] = Node("n3", 2, *join(3))
+        found = until(lambda: rows(0), 60)
     return found is not None and len(found) == 100
 
 
