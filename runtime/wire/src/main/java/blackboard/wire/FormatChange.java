@@ -8,6 +8,8 @@ package blackboard.wire;
 public enum FormatChange {
   /** A refusal carries a code beside its text. */
   REFUSAL_CODES(7),
+  /** A node's beats tell of its stolen time, and leads move by that. */
+  STOLEN_TIME(7),
   /** A source's mark lists the records that it stands for. */
   LISTED_MARKS(7),
   /** A service accepts named tokens only under a lease, which a node has saved. */

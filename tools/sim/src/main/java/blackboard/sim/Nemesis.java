@@ -199,8 +199,14 @@ final class Nemesis {
       case SLOW_LINK ->
           later(world.network().delay(node.address(), dice.spread(20 * MILLIS, 400 * MILLIS)));
       case SLOW_PROCESSOR -> {
-        node.starveOfProcessor((int) dice.spread(2, 50));
-        later(() -> node.starveOfProcessor(1));
+        // One draw, so that a seed's other faults stay as they are.
+        int factor = (int) dice.spread(2, 50);
+        node.starveOfProcessor(factor);
+        node.stealTime(factor % 2 == 0 ? 0 : 15 + factor);
+        later(() -> {
+          node.starveOfProcessor(1);
+          node.stealTime(0);
+        });
       }
       case FAILED_SYNC -> node.disk.failNextSync(true);
       case FULL_HEAP -> {

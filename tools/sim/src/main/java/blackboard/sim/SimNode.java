@@ -93,6 +93,9 @@ final class SimNode {
   private int diskSlowdown = 1;
   private int workerSlowdown = 1;
   private int processorStretch = 1;
+  private int stolenPercent;
+  private long thefts;
+  int busyPercent;
   private int stepsToLive;
 
   /** Whether it starts as with {@code --accept-data-loss}. */
@@ -307,7 +310,7 @@ final class SimNode {
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
                 () -> 0,
-                () -> new Processor(100 * processorStretch, 0),
+                _ -> new Processor(100 * processorStretch, stolenPercent, busyPercent),
                 new Events(),
                 blackboard.wire.Timeline.NONE));
     world.network().listen(self, node);
@@ -447,6 +450,20 @@ final class SimNode {
   void starveOfProcessor(int factor) {
     workerSlowdown = factor;
     processorStretch = factor;
+  }
+
+  /** Its machine stands still for this share of the time, a few milliseconds at once. */
+  void stealTime(int percent) {
+    stolenPercent = percent;
+    steal(++thefts);
+  }
+
+  private void steal(long theft) {
+    if (theft == thefts && stolenPercent > 0) {
+      long nanos = world.dice().spread(MILLIS, 15 * MILLIS);
+      Optional.ofNullable(process).ifPresent(it -> it.standStill(nanos));
+      world.timeline().after(nanos * 100 / stolenPercent, () -> steal(theft));
+    }
   }
 
   void slowDownDisk(int factor) {

@@ -43,6 +43,7 @@ final class SimProcess implements Network {
   private boolean alive = true;
   private boolean clockJumped;
   private boolean paused;
+  private int standstills;
   private boolean turnIsDue;
   private boolean working;
   private boolean onLoop;
@@ -91,7 +92,22 @@ final class SimProcess implements Network {
 
   void resume() {
     paused = false;
-    while (!paused && !frozen.isEmpty()) {
+    thaw();
+  }
+
+  /** A pause too short to count as a fault, which ends by itself. */
+  void standStill(long nanos) {
+    standstills++;
+    timeline.after(
+        nanos,
+        () -> {
+          standstills--;
+          thaw();
+        });
+  }
+
+  private void thaw() {
+    while (!paused && standstills == 0 && !frozen.isEmpty()) {
       run(frozen.remove());
     }
   }
@@ -172,7 +188,7 @@ final class SimProcess implements Network {
     if (!alive) {
       return;
     }
-    if (paused) {
+    if (paused || standstills > 0) {
       frozen.add(job);
       return;
     }

@@ -12,6 +12,7 @@ import blackboard.wire.memory.Account;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -26,7 +27,8 @@ import java.util.random.RandomGenerator;
  * @param heapFull why the heap is full though the account is not, if so; any thread may call it
  * @param skippedNanos how far a test has put forward the clocks of spaces; any thread may call it
  * @param cpuNanos the processor time that the whole process has used
- * @param processor how its threads have lately fared; it must answer at once
+ * @param processor how its threads have lately fared, given the milliseconds until the next
+ *     question; it must answer at once
  */
 public record NodeParts(
     Network network,
@@ -41,7 +43,7 @@ public record NodeParts(
     Supplier<Optional<String>> heapFull,
     LongSupplier skippedNanos,
     LongSupplier cpuNanos,
-    Supplier<Processor> processor,
+    IntFunction<Processor> processor,
     NodeEvents events,
     Timeline timeline) {
   /** Why the disk or the heap has no room for more tuples, if so. Any thread may ask. */

@@ -6,6 +6,7 @@ import blackboard.core.mesh.Durations;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.Vitals;
+import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +99,7 @@ final class Checkup {
 
   private void examine() {
     List<Links.Partner> partners = links.takePartners();
-    Processor processor = owner.processor();
+    Processor processor = owner.processor(HostTimings.CHECKUP_MILLIS);
     int roundTrip = Comparison.roundTripMillis(partners);
     int sync = syncs.takeMedian().orElse(0);
     // Late ticks show what the system's count of waiting does not: a throttled or stopped process.
@@ -107,10 +108,11 @@ final class Checkup {
             (loop.nanos() - startNanos) / 10_000 / tickedMillis,
             processor.stretchPercent(),
             Integer.MAX_VALUE);
-    boolean busy = processor.busyPercent() >= BUSY_PERCENT;
+    int stolen = owner.level().has(FormatChange.STOLEN_TIME) ? processor.stolenPercent() : 0;
+    boolean busy = 100 * processor.busyPercent() >= BUSY_PERCENT * (100 - stolen);
     Optional<String> before = ailment();
     var comparison =
-        new Comparison(new Vitals(roundTrip, sync, stretch, false, false), busy, partners);
+        new Comparison(new Vitals(roundTrip, sync, stretch, false, false, stolen), busy, partners);
     limp.note(comparison.symptom(), comparison.isHalfwayToASymptom());
     if (before.isPresent() != ailment().isPresent()) {
       owner.note(
@@ -127,6 +129,6 @@ final class Checkup {
         limp.isWell() && isFitToLead() && !busy && isLoaded && memory.hasRoomToLeadAll();
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
-    links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));
+    links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads, stolen));
   }
 }

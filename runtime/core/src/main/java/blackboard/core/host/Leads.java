@@ -1,6 +1,7 @@
 package blackboard.core.host;
 
 import blackboard.core.mesh.Links;
+import blackboard.core.mesh.Vitals;
 import blackboard.core.raft.Raft;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +10,11 @@ import java.util.Map;
 
 /** Chooses the successors of a node that is slow, or about to stop. */
 final class Leads {
+  /** A follower that is nearer than this to the leader's figures would be no relief. */
+  private static final double LEAST_GAIN = 0.5;
+
+  private static final int FAR_LESS_FACTOR = 2;
+
   private Leads() {}
 
   /**
@@ -22,10 +28,7 @@ final class Leads {
       List<Integer> takers =
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
-              .filter(node ->
-                  toAnyone
-                      || links.vitalsOf(node).takesLeads()
-                      || Comparison.limpsFarLess(links.vitalsOf(node), links.ownVitals()))
+              .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), links.ownVitals()))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())
@@ -39,5 +42,17 @@ final class Leads {
       }
       replica.flushSoon();
     }
+  }
+
+  /**
+   * A follower that limps too, or has yet to serve its time for that, will do if it is far less
+   * slow. That never holds both ways, so no lead goes back and forth.
+   */
+  private static boolean wouldDoBetter(Vitals follower, Vitals own) {
+    double gain = Gauge.worstLag(own, follower);
+    double loss = Gauge.worstLag(follower, own);
+    return follower.takesLeads()
+        ? !own.limps() || gain >= Math.max(LEAST_GAIN, loss)
+        : follower.limps() && gain >= 1 && gain > FAR_LESS_FACTOR * loss;
   }
 }

@@ -37,16 +37,19 @@ final class Limp {
    *
    * @param isDoubtful whether the node is halfway to a symptom
    */
-  void note(Optional<String> symptom, boolean isDoubtful) {
+  void note(Optional<Comparison.Symptom> symptom, boolean isDoubtful) {
     illMillis = symptom.isPresent() ? illMillis + CHECKUP_MILLIS : 0;
     sinceRecoveryMillis += CHECKUP_MILLIS;
-    if (illMillis >= LIMP_MILLIS) {
+    // No collection or burst passes for stolen time, and it comes and goes whoever leads.
+    boolean isStolen = symptom.filter(it -> it.gauge() == Gauge.STOLEN).isPresent();
+    if (isStolen || illMillis >= LIMP_MILLIS) {
       if (ailment.isEmpty()) {
-        boolean relapse = sinceRecoveryMillis < 2L * LONGEST_RECOVERY_MILLIS;
+        boolean relapse =
+            sinceRecoveryMillis < (isStolen ? RECOVERY_MILLIS : 2L * LONGEST_RECOVERY_MILLIS);
         recoveryMillis =
             relapse ? Math.min(2 * recoveryMillis, LONGEST_RECOVERY_MILLIS) : RECOVERY_MILLIS;
       }
-      ailment = symptom;
+      ailment = symptom.map(Comparison.Symptom::words);
       wellMillis = 0;
     } else if (ailment.isPresent() && symptom.isEmpty()) {
       wellMillis += isDoubtful ? CHECKUP_MILLIS / DOUBTFUL_FACTOR : CHECKUP_MILLIS;

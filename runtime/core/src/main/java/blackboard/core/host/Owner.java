@@ -34,8 +34,8 @@ public interface Owner extends Peers {
     return List.of();
   }
 
-  /** How the process has fared since this was last asked. */
-  default Processor processor() {
+  /** How the process has fared since this was last asked, which it will be again so much later. */
+  default Processor processor(int againMillis) {
     return Processor.IDLE;
   }
 

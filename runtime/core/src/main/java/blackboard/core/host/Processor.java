@@ -5,8 +5,9 @@ package blackboard.core.host;
  *
  * @param stretchPercent the time for which they ran or waited to, against the time for which they
  *     ran
+ * @param stolenPercent the share of the time in which the machine or the process stood still
  * @param busyPercent the share of the node's cores that they used
  */
-public record Processor(int stretchPercent, int busyPercent) {
-  public static final Processor IDLE = new Processor(100, 0);
+public record Processor(int stretchPercent, int stolenPercent, int busyPercent) {
+  public static final Processor IDLE = new Processor(100, 0, 0);
 }

@@ -1,55 +1,33 @@
 package blackboard.node.process;
 
-import blackboard.core.host.Processor;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 
 /**
- * Reads how long this process's threads have run and have waited for a processor, which Linux
- * counts for each. Elsewhere the process always seems idle. Each answer is the last reading, and
- * starts the next.
+ * Reads how long this process's threads have run and have waited for a core, which Linux counts for
+ * each. Elsewhere they seem to do neither.
  */
-final class RunQueue implements Supplier<Processor> {
+final class RunQueue {
   private static final Path THREADS = Path.of("/proc/self/task");
+  private static final Path THIS_THREAD = Path.of("/proc/thread-self");
 
-  /** The waits of a process that runs for less than this share of the time hold nobody up. */
-  private static final double LEAST_CORES = 0.05;
+  record Times(long ranNanos, long waitedNanos) {}
 
-  private record Times(long ranNanos, long waitedNanos) {}
-
-  private final Executor background;
-  private final int cores;
-  private final AtomicBoolean reading = new AtomicBoolean();
-  private volatile Processor latest = Processor.IDLE;
   private Map<String, Times> byThread = Map.of();
-  private long readAtNanos = System.nanoTime();
 
-  RunQueue(Executor background, int cores) {
-    this.background = background;
-    this.cores = cores;
-  }
-
-  @Override
-  public Processor get() {
-    if (reading.compareAndSet(false, true)) {
-      background.execute(this::read);
-    }
-    return latest;
-  }
-
-  private void read() {
+  /** The sum over all threads, since the last call. */
+  Times take() {
     Map<String, Times> before = byThread;
-    byThread = times();
-    long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
-    readAtNanos += elapsedNanos;
+    byThread = ofAllThreads();
     long ran = 0;
     long waited = 0;
     for (var thread : byThread.entrySet()) {
@@ -57,26 +35,43 @@ final class RunQueue implements Supplier<Processor> {
       ran += thread.getValue().ranNanos - old.ranNanos;
       waited += thread.getValue().waitedNanos - old.waitedNanos;
     }
-    latest =
-        ran < LEAST_CORES * elapsedNanos
-            ? Processor.IDLE
-            : new Processor(
-                (int) (100 * (ran + waited) / ran), (int) (100 * ran / elapsedNanos / cores));
-    reading.set(false);
+    return new Times(ran, waited);
   }
 
-  private static Map<String, Times> times() {
+  /** The waits of the thread that makes it. Its file stays open, since it is read often. */
+  static final class OwnWaits implements AutoCloseable {
+    private final ByteBuffer buffer = ByteBuffer.allocate(64);
+    private final FileChannel file;
+
+    OwnWaits() throws IOException {
+      file = FileChannel.open(THIS_THREAD.resolve("schedstat"));
+    }
+
+    long nanos() throws IOException {
+      file.read(buffer.clear(), 0);
+      return parse(new String(buffer.array(), 0, buffer.position(), ISO_8859_1)).waitedNanos;
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+
+  private static Map<String, Times> ofAllThreads() {
     Map<String, Times> times = new HashMap<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
-        String[] fields = Files.readString(thread.resolve("schedstat")).split(" ", -1);
-        times.put(
-            thread.getFileName().toString(),
-            new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+        times.put(thread.getFileName().toString(), parse(Files.readString(thread.resolve("schedstat"))));
       }
     } catch (IOException | DirectoryIteratorException _) {
       // Not Linux, or a thread has just ended. Those that were read are a fair sample.
     }
     return times;
+  }
+
+  private static Times parse(String schedstat) {
+    String[] fields = schedstat.split(" ", -1);
+    return new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
   }
 }

@@ -122,6 +122,7 @@ public final class RunningNode implements AutoCloseable {
   private final Pool syncer;
   private final Pool checkpointer;
   private final Pool background;
+  private final SpeedMeter speed;
   private volatile Consumer<Grants> grantsListener = _ -> {};
   private volatile Executor afterLogSync = Runnable::run;
   private volatile @Nullable Storage storage;
@@ -145,6 +146,7 @@ public final class RunningNode implements AutoCloseable {
     this.syncer = new Pool("syncer", 1, this::fail);
     this.checkpointer = new Pool("checkpointer", 1, this::fail);
     this.background = new Pool("background", Math.max(2, settings.cores() / 2), this::fail);
+    this.speed = new SpeedMeter(Math.max(1, settings.cores()), this::fail);
     this.memory = memory;
     this.heap = new HeapBudget(background, memory);
     this.network = NioNetwork.start("loop", settings.credentials(), this::fail);
@@ -265,6 +267,7 @@ public final class RunningNode implements AutoCloseable {
       for (Pool pool : List.of(workers, readers, background, checkpointer, syncer)) {
         pool.stop();
       }
+      speed.stop();
       Optional.ofNullable(storage).ifPresent(Storage::close);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -302,7 +305,7 @@ public final class RunningNode implements AutoCloseable {
             heap::full,
             skippedNanos::get,
             RunningNode::cpuNanos,
-            new RunQueue(background, Math.max(1, settings.cores())),
+            speed,
             events(bound.address()),
             TimelineFile.OWN);
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);

@@ -1,0 +1,121 @@
+package blackboard.node.process;
+
+import blackboard.core.host.Processor;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Measures how much of its cores this process really gets. Each answer is the last reading, and
+ * starts the next, which ends just before it will be asked for.
+ *
+ * <p>Linux counts waits for a core, and what a virtual machine's host steals. A process that is
+ * stopped, or whose host hides its thefts, shows in neither. So a thread also tries to wake at
+ * fixed instants: the share that it misses is that of the time which the process loses, however
+ * short the stops are.
+ */
+final class SpeedMeter implements IntFunction<Processor> {
+  private static final int INSTANTS = 48;
+
+  /** The instants that a reading has time for. The rest is for reading Linux's counts. */
+  private static final int INSTANTS_PER_READING = 50;
+
+  /** A sound machine wakes a thread sooner, even from deep sleep. */
+  private static final long LATE_NANOS = 700_000;
+
+  /** One long stall says little of the next moment, so it counts as no more instants than this. */
+  private static final int MOST_MISSED_AT_ONCE = 4;
+
+  /** The waits of a process that runs for less than this share of the time hold nobody up. */
+  private static final double LEAST_CORES = 0.05;
+
+  private final Pool thread;
+  private final int cores;
+  private final AtomicBoolean reading = new AtomicBoolean();
+  private volatile Processor latest = Processor.IDLE;
+  private volatile boolean stopped;
+
+  // Only the meter's thread uses these.
+  private final RunQueue queue = new RunQueue();
+  private final HostSteal host = new HostSteal(HostSteal.STAT);
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getGarbageCollectorMXBeans();
+  private long readAtNanos = System.nanoTime();
+
+  SpeedMeter(int cores, Consumer<Throwable> failed) {
+    this.thread = new Pool("speed", 1, failed);
+    this.cores = cores;
+  }
+
+  @Override
+  public Processor apply(int againMillis) {
+    if (reading.compareAndSet(false, true)) {
+      long askedNanos = System.nanoTime();
+      thread.execute(() -> read(askedNanos, againMillis * 1_000_000L / INSTANTS_PER_READING));
+    }
+    return latest;
+  }
+
+  void stop() throws InterruptedException {
+    stopped = true;
+    thread.stop();
+  }
+
+  private void read(long startNanos, long gapNanos) {
+    int missedPercent = 100 * countMissedInstants(startNanos, gapNanos) / INSTANTS;
+    RunQueue.Times times = queue.take();
+    long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
+    readAtNanos += elapsedNanos;
+    long ran = times.ranNanos();
+    latest =
+        new Processor(
+            ran < LEAST_CORES * elapsedNanos ? 100 : (int) (100 + 100 * times.waitedNanos() / ran),
+            Math.max(missedPercent, host.takePercent(elapsedNanos)),
+            (int) (100 * ran / elapsedNanos / cores));
+    reading.set(false);
+  }
+
+  /** It leaves out what the process does to itself: collections, and waits behind its threads. */
+  private int countMissedInstants(long startNanos, long gapNanos) {
+    int missed = 0;
+    try (var waits = new RunQueue.OwnWaits()) {
+      for (long next = 1; next <= INSTANTS && !stopped; ) {
+        long waitedNanos = waits.nanos();
+        long collections = collections();
+        long lateNanos = sleepUntil(startNanos + next * gapNanos) - LATE_NANOS;
+        if (lateNanos > 0 && collections() == collections) {
+          lateNanos -= waits.nanos() - waitedNanos;
+          missed += Math.clamp(Math.ceilDiv(lateNanos, gapNanos), 0, MOST_MISSED_AT_ONCE);
+        }
+        next = (System.nanoTime() - startNanos) / gapNanos + 1;
+      }
+    } catch (IOException _) {
+      // Without Linux's count of waits, a busy process would seem to be robbed.
+    }
+    return Math.min(missed, INSTANTS);
+  }
+
+  /** Returns how much longer than it meant to it has slept. */
+  private long sleepUntil(long dueNanos) {
+    long startNanos = System.nanoTime();
+    long nanos = startNanos;
+    while (nanos - dueNanos < 0 && !stopped) {
+      LockSupport.parkNanos(dueNanos - nanos);
+      nanos = System.nanoTime();
+    }
+    return nanos == startNanos ? 0 : nanos - dueNanos;
+  }
+
+  private long collections() {
+    long count = 0;
+    for (GarbageCollectorMXBean collector : collectors) {
+      count += collector.getCollectionCount();
+    }
+    return count;
+  }
+}
