@@ -460,7 +460,7 @@ final class SimNode {
 
   private void steal(long theft) {
     if (theft == thefts && stolenPercent > 0) {
-      long nanos = world.dice().spread(MILLIS, 15 * MILLIS);
+      long nanos = world.dice().spread(Timeline.MILLIS, 15 * Timeline.MILLIS);
       Optional.ofNullable(process).ifPresent(it -> it.standStill(nanos));
       world.timeline().after(nanos * 100 / stolenPercent, () -> steal(theft));
     }
