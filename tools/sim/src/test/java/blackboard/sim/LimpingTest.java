@@ -19,14 +19,15 @@ class LimpingTest {
     LINK,
     PACKETS,
     DISK,
-    PROCESSOR
+    PROCESSOR,
+    STOLEN_TIME
   }
 
   private final Script script = new Script(6, PARTITIONS, new Walk(true, 4));
   private long key;
 
   @ParameterizedTest
-  @CsvSource({"LINK, round trips", "PACKETS, lose packets", "DISK, disk", "PROCESSOR, processor"})
+  @CsvSource({"LINK, round trips", "PACKETS, lose packets", "DISK, disk", "PROCESSOR, processor", "STOLEN_TIME, taken away"})
   void itsWorkMovesAwayAndComesBackOnceItIsWell(Part part, String word) {
     work(8);
     long usual = work(3);
@@ -47,7 +48,7 @@ class LimpingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LINK", "PACKETS", "DISK", "PROCESSOR"})
+  @CsvSource({"LINK", "PACKETS", "DISK", "PROCESSOR", "STOLEN_TIME"})
   void nothingMovesWhenAllAreSlow(Part part) {
     work(8);
     List<SimNode> before = leaders();
@@ -67,6 +68,41 @@ class LimpingTest {
     work(10);
     assertThat(script.health().slowNodes()).isEmpty();
     assertThat(leaders()).isEqualTo(before);
+  }
+
+  @Test
+  void stolenTimeMovesLeadsSoonAndEachSpellCostsTheSameAbsence() {
+    SimNode victim = script.leader(script.partition(0));
+    for (int spell = 0; spell < 5; spell++) {
+      script.runFor(30 * SECONDS);
+      assertThat(leaders()).contains(victim);
+      victim.stealTime(25);
+      script.runFor(1400 * MILLIS);
+      assertThat(leaders()).doesNotContain(victim);
+      victim.stealTime(0);
+    }
+  }
+
+  @Test
+  void aBusyNodeIsHandedNothing() {
+    work(8);
+    List<SimNode> before = leaders();
+    script.cluster.nodes().forEach(node -> node.busyPercent = 80);
+    script.leader(script.partition(0)).stealTime(36);
+    work(5);
+    assertThat(script.health().slowNodes()).hasSize(1);
+    assertThat(leaders()).isEqualTo(before);
+  }
+
+  @Test
+  void noLeadMovesToAFollowerThatLosesNearlyAsMuchTime() {
+    work(8);
+    SimNode victim = script.leader(script.partition(0));
+    script.placement(script.partition(0)).replicas().stream()
+        .map(script.cluster::node)
+        .forEach(node -> node.stealTime(node.equals(victim) ? 40 : 35));
+    script.runFor(20 * SECONDS);
+    assertThat(script.leader(script.partition(0))).isSameAs(victim);
   }
 
   @Test
@@ -170,6 +206,10 @@ class LimpingTest {
       case DISK -> {
         node.slowDownDisk(100);
         yield node::mendDisk;
+      }
+      case STOLEN_TIME -> {
+        node.stealTime(36);
+        yield () -> node.stealTime(0);
       }
       case PROCESSOR -> {
         node.starveOfProcessor(30);

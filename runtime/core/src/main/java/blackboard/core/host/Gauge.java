@@ -19,6 +19,9 @@ enum Gauge {
   LINKS(20, 2, Vitals::roundTripMillis),
   DISK(50, 4, Vitals::syncMillis);
 
+  /** On two cores, a node's threads wait this much for each other at a quarter of full load. */
+  private static final int USUAL_STRETCH_PERCENT = 200;
+
   private final int margin;
   private final double factor;
   private final ToIntFunction<Vitals> figure;
@@ -39,11 +42,14 @@ enum Gauge {
    * and 1 or more if it is out of line.
    */
   double lag(Vitals own, Vitals other) {
-    // A thread that waits for a core takes the other readings, so its waits are in them too.
-    double starvation =
-        this == WAITS
-            ? 1
-            : Math.max(1, Math.max(own.stretchPercent(), other.stretchPercent()) / 150.0);
+    // Threads that wait for a core take the readings, and their waits are in the times.
+    int stretchPercent =
+        switch (this) {
+          case WAITS -> 0;
+          case STOLEN -> other.stretchPercent();
+          case LINKS, DISK -> Math.max(own.stretchPercent(), other.stretchPercent());
+        };
+    double starvation = Math.max(1, stretchPercent / (double) USUAL_STRETCH_PERCENT);
     int theirs = figure.applyAsInt(other);
     return (figure.applyAsInt(own) - theirs) / (margin * starvation + (factor - 1) * theirs);
   }

@@ -4,6 +4,7 @@ import static blackboard.core.limits.HostTimings.CHECKUP_MILLIS;
 import static blackboard.core.limits.HostTimings.LIMP_MILLIS;
 import static blackboard.core.limits.HostTimings.LONGEST_RECOVERY_MILLIS;
 import static blackboard.core.limits.HostTimings.RECOVERY_MILLIS;
+import static blackboard.core.limits.HostTimings.STOLEN_LIMP_MILLIS;
 
 import java.util.Optional;
 
@@ -42,7 +43,7 @@ final class Limp {
     sinceRecoveryMillis += CHECKUP_MILLIS;
     // No collection or burst passes for stolen time, and it comes and goes whoever leads.
     boolean isStolen = symptom.filter(it -> it.gauge() == Gauge.STOLEN).isPresent();
-    if (isStolen || illMillis >= LIMP_MILLIS) {
+    if (illMillis >= (isStolen ? STOLEN_LIMP_MILLIS : LIMP_MILLIS)) {
       if (ailment.isEmpty()) {
         boolean relapse =
             sinceRecoveryMillis < (isStolen ? RECOVERY_MILLIS : 2L * LONGEST_RECOVERY_MILLIS);

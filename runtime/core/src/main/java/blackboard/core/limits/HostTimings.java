@@ -149,6 +149,9 @@ public final class HostTimings {
    */
   public static final int LIMP_MILLIS = 1500;
 
+  /** The same for stolen time. After one checkup, partners that share the loss have not said so. */
+  public static final int STOLEN_LIMP_MILLIS = 2 * CHECKUP_MILLIS;
+
   /**
    * It must then be well for this long before it leads again, and twice as long after each relapse.
    */
