@@ -27,7 +27,13 @@ class LimpingTest {
   private long key;
 
   @ParameterizedTest
-  @CsvSource({"LINK, round trips", "PACKETS, lose packets", "DISK, disk", "PROCESSOR, processor", "STOLEN_TIME, taken away"})
+  @CsvSource({
+    "LINK, round trips",
+    "PACKETS, lose packets",
+    "DISK, disk",
+    "PROCESSOR, processor",
+    "STOLEN_TIME, taken away"
+  })
   void itsWorkMovesAwayAndComesBackOnceItIsWell(Part part, String word) {
     work(8);
     long usual = work(3);

@@ -129,6 +129,7 @@ final class Checkup {
         limp.isWell() && isFitToLead() && !busy && isLoaded && memory.hasRoomToLeadAll();
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
-    links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads, stolen));
+    links.announce(
+        new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads, stolen));
   }
 }

@@ -62,7 +62,8 @@ final class RunQueue {
     Map<String, Times> times = new HashMap<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
-        times.put(thread.getFileName().toString(), parse(Files.readString(thread.resolve("schedstat"))));
+        times.put(
+            thread.getFileName().toString(), parse(Files.readString(thread.resolve("schedstat"))));
       }
     } catch (IOException | DirectoryIteratorException _) {
       // Not Linux, or a thread has just ended. Those that were read are a fair sample.
