@@ -9,6 +9,7 @@ import java.util.function.ToIntFunction;
  * relieving, and a factor. The more a figure depends on the node's own work, the larger its factor:
  * that part would move with the leads.
  */
+@SuppressWarnings("ImmutableEnumChecker") // The functions hold no state.
 enum Gauge {
   /** How many percent longer its work takes for stolen time. */
   STOLEN(15, 1.5, it -> 100 * it.stolenPercent() / Math.max(1, 100 - it.stolenPercent())),
