@@ -14,9 +14,12 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,6 +28,10 @@ import java.util.stream.IntStream;
  * Takes a mirror's tables from one version to a later one. Each partition's leader pushes what
  * every version changed, so a step usually sends nothing. Where a push is missing, the step goes to
  * the newest version instead and reads that partition's changes from any of its replicas.
+ *
+ * <p>A cached row is shown at a later version only if its partition's changes are known all the way
+ * there. A step takes every key of a partition that it did not follow to have changed, so that
+ * holds however a first fetch races with it.
  */
 final class Following {
   /** How long a step may wait for one partition's replicas before it is given up. */
@@ -39,6 +46,9 @@ final class Following {
   /** Long, since in an outage the old view with its rows serves better than a new one without. */
   private static final long REFETCH_MILLIS = 600_000;
 
+  /** A mirror that is further behind goes straight to the newest version. */
+  private static final int MOST_BEHIND = 4;
+
   private static final long PIN_MILLIS = 15_000;
   private static final long LEAST_ROOM_BYTES = 16 << 20;
 
@@ -47,6 +57,12 @@ final class Following {
   private final long subscriber;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<Inflow> inflows = new ArrayList<>();
+
+  /** The last few announcements. Only they count the parked tasks of resting partitions. */
+  private final ConcurrentSkipListMap<Long, Reply.Version> announcements =
+      new ConcurrentSkipListMap<>();
+
+  private volatile boolean leavesIdlePartitions;
 
   /** On the loop thread. */
   Following(Mirror mirror, long shown) {
@@ -81,7 +97,7 @@ final class Following {
   /** On the loop thread. */
   void start() {
     open.partitions.listen(subscriber, body -> inflows.get(Push.partitionOf(body)).add(body));
-    subscriptions.forEach(Subscription::renew);
+    subscriptions.forEach(Subscription::start);
   }
 
   void close() {
@@ -98,6 +114,41 @@ final class Following {
     return subscriptions.get(partition);
   }
 
+  void leaveIdlePartitions() {
+    leavesIdlePartitions = true;
+  }
+
+  int followedCount() {
+    return (int) subscriptions.stream().filter(each -> !each.isResting()).count();
+  }
+
+  void heard(Reply.Version announcement) {
+    announcements.put(announcement.version(), announcement);
+    announcements.headMap(announcement.version() - MOST_BEHIND).clear();
+  }
+
+  /** Lets the subscriptions rest that have long been of no use, and returns all that rest. */
+  private BitSet reviewSubscriptions() {
+    var resting = new BitSet();
+    for (int partition = 0; leavesIdlePartitions && partition < inflows.size(); partition++) {
+      Subscription subscription = subscriptions.get(partition);
+      if (holdsKeysOf(partition)) {
+        subscription.need();
+      } else {
+        subscription.idle();
+      }
+      resting.set(partition, subscription.isResting());
+    }
+    return resting;
+  }
+
+  private boolean holdsKeysOf(int partition) {
+    for (MirrorTable table : mirror.tables) {
+      if (table.holdsKeysOf(partition)) return true;
+    }
+    return false;
+  }
+
   private void prepare(long since, List<Stride> path) {
     for (MirrorTable table : mirror.tables) table.prepare(since, path);
   }
@@ -110,6 +161,11 @@ final class Following {
   private final class Step {
     private final MirrorView old;
     private final Supplier<Reply.Version> announced;
+    private final BitSet resting = reviewSubscriptions();
+
+    /** The first version that it may show of which the mirror has heard the announcement. */
+    private final Reply.Version landmark;
+
     private volatile long target;
     private volatile boolean over;
 
@@ -119,13 +175,24 @@ final class Following {
       // Every version is shown, unless it is torn or would keep the mirror from catching up.
       Reply.Version newest = announced.get();
       long next = old.version() + 1;
-      boolean skips =
-          next < newest.cleanSince() || newest.version() - old.version() > Inflow.MOST_PREPARED;
-      target = skips ? newest.version() : next;
+      boolean skips = next < newest.cleanSince() || isFarBehind(old.version());
+      Map.Entry<Long, Reply.Version> first =
+          announcements.headMap(newest.version()).ceilingEntry(next);
+      landmark = skips || first == null ? newest : first.getValue();
+      target = skips || !resting.isEmpty() ? landmark.version() : next;
+    }
+
+    private boolean isFarBehind(long version) {
+      return announced.get().version() - version > MOST_BEHIND;
     }
 
     CompletableFuture<MirrorView> run() {
-      var pushed = Futures.ended(inflows.stream().map(each -> each.await(target)).toList());
+      var pushed =
+          Futures.ended(
+              IntStream.range(0, inflows.size())
+                  .filter(partition -> !resting.get(partition))
+                  .mapToObj(partition -> inflows.get(partition).await(target))
+                  .toList());
       open.client.network.execute(() -> open.client.network.schedule(SLOW_MILLIS, this::hurry));
       return pushed
           .thenComposeAsync(_ -> complete(), open.client.background)
@@ -147,13 +214,13 @@ final class Following {
     }
 
     private CompletableFuture<MirrorView> complete() {
-      Reply.Version newest = announced.get();
       List<List<Stride>> pushed = paths();
       if (pushed.stream().allMatch(path -> end(path) == target)) {
         long parked = pushed.stream().mapToLong(path -> path.getLast().parked).sum();
         return advance(
-            target == newest.version() ? newest : new Reply.Version(target, parked), pushed);
+            target == landmark.version() ? landmark : new Reply.Version(target, parked), pushed);
       }
+      Reply.Version newest = announced.get();
       target = newest.version();
       List<List<Stride>> begun = paths();
       return open.client
@@ -162,7 +229,13 @@ final class Following {
     }
 
     private List<List<Stride>> paths() {
-      return inflows.stream().map(inflow -> inflow.path(target)).toList();
+      return IntStream.range(0, inflows.size()).mapToObj(this::path).toList();
+    }
+
+    private List<Stride> path(int partition) {
+      List<Stride> pushed = inflows.get(partition).path(target);
+      boolean isUnheard = resting.get(partition) && end(pushed) != target;
+      return isUnheard ? List.of(Stride.unheard(target)) : pushed;
     }
 
     private long end(List<Stride> path) {
@@ -222,6 +295,8 @@ final class Following {
                   i -> mirror.tables[i].advance(old.epochs[i], epochs[i], paths, REFETCH_MILLIS))
               .toList();
       inflows.forEach(inflow -> inflow.passed(next.version()));
+      // A mirror that skips versions makes each row once for them all.
+      if (!isFarBehind(next.version())) inflows.forEach(Inflow::prepareAhead);
       mirror.keepWithinBound();
       // A key that could not be fetched is only a miss in the new view.
       return Futures.ended(warming).thenApply(_ -> new MirrorView(mirror, next, epochs));

@@ -215,6 +215,21 @@ public final class Mirror implements AutoCloseable {
     unwanted = keys;
   }
 
+  /**
+   * From now on only the partitions of which it holds rows push to it, and its views wait for no
+   * others. That is for a mirror of a small part of a large space. It may then skip a version that
+   * is announced just before another, and in an outage a miss in one of the other partitions needs
+   * a replica that has the view's version.
+   */
+  public void followOnlyHeldPartitions() {
+    following().leaveIdlePartitions();
+  }
+
+  /** How many of the space's partitions push their changes to it. */
+  public int followedPartitionCount() {
+    return following().followedCount();
+  }
+
   boolean refetches(Class<?> table, Key key) {
     return !unwanted.test(table, key.high());
   }
@@ -382,7 +397,10 @@ public final class Mirror implements AutoCloseable {
     Futures.when(
         Futures.guarded(() -> after(announced.version())),
         newest -> {
-          if (newest.version() > announced.version()) announced = newest;
+          if (newest.version() > announced.version()) {
+            following().heard(newest);
+            announced = newest;
+          }
           if (!stepping.get()) trouble = "";
           listen();
           release();

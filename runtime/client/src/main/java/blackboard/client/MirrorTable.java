@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,6 +91,10 @@ final class MirrorTable {
   private final OpenSpace open;
   private final RowsByKey cache = new RowsByKey();
   private final List<LateChanges> lateChanges;
+
+  /** For each partition, how many of its keys are cached. */
+  private final AtomicIntegerArray keyCounts;
+
   final Guests guests = new Guests();
   private final AtomicLong weightBytes = new AtomicLong();
 
@@ -108,6 +113,7 @@ final class MirrorTable {
     int partitions = open.partitions.count;
     long lateKeys = Math.max(LEAST_LATE_KEYS, mirror.maxBytes / BYTES_PER_LATE_KEY) / partitions;
     lateChanges = Stream.generate(() -> new LateChanges(lateKeys)).limit(partitions).toList();
+    keyCounts = new AtomicIntegerArray(partitions);
   }
 
   /**
@@ -132,6 +138,10 @@ final class MirrorTable {
 
   long weightBytes() {
     return weightBytes.get();
+  }
+
+  boolean holdsKeysOf(int partition) {
+    return keyCounts.get(partition) > 0;
   }
 
   @Nullable KeyRows<Object> cached(Key key, Epoch epoch) {
@@ -253,7 +263,7 @@ final class MirrorTable {
       Collection<KeyRows<Object>> rows =
           path.size() == 1 ? new ArrayList<>() : new LinkedHashSet<>();
       if (path.stream().anyMatch(part -> part.names.isUnknown())) {
-        unknown.set(changed.size());
+        unknown.set(changed.size(), holdsKeysOf(changed.size()));
       } else {
         for (Stride.Part part : path) {
           for (Key key : part.names.keys) {
@@ -282,8 +292,10 @@ final class MirrorTable {
   private void fetch(List<Wanted> wanted, Epoch epoch, long since, long timeoutMillis) {
     Map<Integer, List<Wanted>> byPartition =
         wanted.stream().collect(Collectors.groupingBy(each -> partitionOf(each.key())));
-    byPartition.forEach((partition, keys) ->
-        fetch(partition, keys, new ArrayList<>(), Long.MIN_VALUE, epoch, since, timeoutMillis));
+    byPartition.forEach((partition, keys) -> {
+      mirror.following().subscription(partition).need();
+      fetch(partition, keys, new ArrayList<>(), Long.MIN_VALUE, epoch, since, timeoutMillis);
+    });
   }
 
   /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
@@ -386,7 +398,7 @@ final class MirrorTable {
 
   private void put(KeyRows<Object> rows, @Nullable KeyRows<Object> held) {
     rows.usedSecond = held == null ? mirror.second : held.usedSecond;
-    if (held == null) tellLeader(rows.key(), true);
+    if (held == null) noteHolding(rows.key(), true);
     if (held == null
         ? mirror.isGuest(binding.recordClass(), rows.key())
         : guests.contains(rows.key())) {
@@ -408,7 +420,7 @@ final class MirrorTable {
     unfollow(rows);
     weightBytes.addAndGet(-rows.weightBytes);
     guests.remove(key);
-    tellLeader(key, false);
+    noteHolding(key, false);
   }
 
   private void unfollow(KeyRows<Object> rows) {
@@ -426,8 +438,10 @@ final class MirrorTable {
     }
   }
 
-  private void tellLeader(Key key, boolean holds) {
-    mirror.following().subscription(partitionOf(key)).note(index, key.high(), holds);
+  private void noteHolding(Key key, boolean holds) {
+    int partition = partitionOf(key);
+    keyCounts.addAndGet(partition, holds ? 1 : -1);
+    mirror.following().subscription(partition).note(index, key.high(), holds);
   }
 
   /** Adds the cache's bytes to a tally by when they were last read. */

@@ -18,6 +18,7 @@ import blackboard.wire.space.Key;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -72,6 +73,12 @@ final class MirrorAudit {
   private long lastShownNanos;
   private boolean stopped;
 
+  /** Whether the mirror follows only what it holds, and the reader moves between partitions. */
+  private boolean roams;
+
+  /** Those whose keys the reader has dropped, and does not read for now. */
+  private final BitSet shunned = new BitSet();
+
   MirrorAudit(
       World world,
       SimClients clients,
@@ -107,6 +114,10 @@ final class MirrorAudit {
             if (dice.nextBoolean()) {
               mirror.releaseViewsAfter(Duration.ofMillis(dice.nextInt(300)));
             }
+            roams = dice.nextBoolean();
+            if (roams) {
+              mirror.followOnlyHeldPartitions();
+            }
             follow(mirror, mirror.latest());
             askForFresh(mirror);
           }
@@ -131,6 +142,9 @@ final class MirrorAudit {
   }
 
   private void follow(Mirror mirror, MirrorView view) {
+    if (mirror.followedPartitionCount() < snapshots.spec().partitions()) {
+      world.coverage().count("mirror: views with a partition at rest");
+    }
     show(view);
     if (++viewCount == MOST_VIEWS) {
       stop();
@@ -174,12 +188,32 @@ final class MirrorAudit {
     if (held.size() > VIEWS_HELD) {
       held.remove(dice.nextInt(held.size() - 1));
     }
-    List<Place> known = List.copyOf(places);
+    if (roams) {
+      roam(view);
+    }
+    List<Place> known = places.stream().filter(place -> !shunned.get(partitionOf(place))).toList();
     // A key is sent its rows only while it is held, so some are read in every view.
     known.stream().limit(KEYS_FOLLOWED).forEach(place -> read(held.getLast(), place));
     for (int i = Math.min(8, known.size()); i > 0; i--) {
       read(dice.chance(0.7) ? held.getLast() : dice.pick(held), dice.pick(known));
     }
+  }
+
+  private void roam(MirrorView view) {
+    for (int partition = 0; partition < snapshots.spec().partitions(); partition++) {
+      if (dice.chance(shunned.get(partition) ? 0.15 : 0.3)) {
+        shunned.flip(partition);
+      }
+    }
+    for (Place place : places) {
+      if (shunned.get(partitionOf(place))) {
+        view.evict(classOf(place.table), place.key);
+      }
+    }
+  }
+
+  private int partitionOf(Place place) {
+    return place.table.partitionOf(new Key(place.key, 0), snapshots.spec().partitions());
   }
 
   /** Only a run has an exact count. A snapshot shows a leased tuple as it does a parked one. */
@@ -257,10 +291,9 @@ final class MirrorAudit {
   /** A miss ends only when its time is up, or if a replica no longer has the version. */
   private boolean mayRefuse(Shown shown, Place place, Reason reason) {
     world.coverage().count("mirror: a miss was refused as " + reason);
-    int partition = place.table.partitionOf(new Key(place.key, 0), snapshots.spec().partitions());
     long millis = (clients.process.nanos() - shown.notBeforeNanos) / Timeline.MILLIS;
     return switch (reason) {
-      case EXPIRED -> snapshots.hasRefusedAsDropped(partition, shown.view.version());
+      case EXPIRED -> snapshots.hasRefusedAsDropped(partitionOf(place), shown.view.version());
       case BUSY, UNAVAILABLE -> millis >= timeout.toMillis();
       case FULL, INVALID, NOT_FOUND, TOO_LARGE, FORBIDDEN -> false;
     };

@@ -13,12 +13,14 @@ import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -171,6 +173,41 @@ class PlantedBugsTest {
                 machine,
                 "answerAfterCommit",
                 answer -> world.timeline().after(100 * MILLIS, () -> answerNow(answer))));
+  }
+
+  /** The first version after a rest is said to have changed nothing. */
+  @Test
+  void aSubscriptionThatResumesAVersionLateLeavesAnOldRowInAMirror() {
+    assertCaught(
+        Promise.SERIAL,
+        Fault.PAUSE,
+        (_, machine) -> {
+          var hasRested = new AtomicBoolean();
+          return replace(
+              Machine.class,
+              machine,
+              "call",
+              call -> {
+                Caller caller = (Caller) call[0];
+                if (REQUESTS.decode((byte[]) call[1]) instanceof Request.Subscribe subscribe
+                    && hasRested.getAndSet(subscribe.leaseMillis() == 0)) {
+                  caller = hidingChangesOf(subscribe.since() + 1, caller);
+                }
+                machine.call(caller, (byte[]) call[1]);
+              });
+        });
+  }
+
+  private static Caller hidingChangesOf(long version, Caller caller) {
+    return replace(
+        Caller.class,
+        caller,
+        "push",
+        sent -> {
+          Push push = Push.decode((byte[]) sent[1]);
+          if (push.version() == version) push.tables().forEach(List::clear);
+          caller.push((long) sent[0], push.encode());
+        });
   }
 
   private static void answerNow(Object[] callerAndBody) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -369,6 +370,51 @@ class PushedChangesTest {
     silent.change();
     silent.script.runFor(31 * SECONDS);
     assertThat(silent.subscribedBytes()).isZero();
+  }
+
+  @Test
+  void aMirrorMayFollowOnlyThePartitionsOfWhichItHoldsRows() {
+    var scene = new Scene(3, true);
+    long subscribedToAll = scene.subscribedBytes();
+    scene.mirror.followOnlyHeldPartitions();
+    scene.mirror.latest().evict(Shelf.class, LongStream.range(1, SHELVES).toArray());
+    for (int i = 0; i < 10; i++) scene.change();
+    MirrorView view = scene.reader.await(scene.mirror.fresh(LONG));
+
+    assertThat(scene.mirror.followedPartitionCount()).isOne();
+    assertThat(scene.subscribedBytes()).isBetween(1L, subscribedToAll / 3);
+    assertThat(view.load(Shelf.class, 0).getNow(null).iterator().next().slots())
+        .isEqualTo(model[0]);
+    assertThat(reads).isEmpty();
+
+    for (int id = 0; id < SHELVES; id++) scene.reader.await(view.load(Shelf.class, id));
+    assertThat(scene.mirror.followedPartitionCount()).isEqualTo(4);
+    scene.assertFollowsWithoutReading();
+  }
+
+  /** The fetch falls before, within and after the step that does not wait for its partition. */
+  @Test
+  void aFirstFetchThatRacesWithARunIsNotShownAfterIt() {
+    var scene = new Scene(3, true);
+    scene.mirror.followOnlyHeldPartitions();
+    int last = SHELVES - 1;
+    for (int delay = 0; delay < 40; delay++) {
+      scene.mirror.latest().evict(Shelf.class, LongStream.range(1, SHELVES).toArray());
+      for (int i = 0; i < 7; i++) scene.change();
+      MirrorView before = scene.reader.await(scene.mirror.fresh(LONG));
+      assertThat(scene.mirror.followedPartitionCount()).isOne();
+      int[] old = model[last].clone();
+      model[last][0] = delay + 1;
+      var written = scene.script.space.write(List.of(new Put(last, 0, delay + 1)));
+      scene.script.runFor(delay * delay * MILLIS / 20);
+      var first = before.load(Shelf.class, last);
+      scene.script.await(written);
+      MirrorView after = scene.reader.await(scene.mirror.fresh(LONG));
+
+      assertThat(scene.reader.await(first).iterator().next().slots()).isEqualTo(old);
+      assertThat(scene.reader.await(after.load(Shelf.class, last)).iterator().next().slots())
+          .isEqualTo(model[last]);
+    }
   }
 
   @Test

@@ -72,6 +72,9 @@ public interface Tables {
   /** Hints that these keys will be read soon. */
   void prefetch(Class<? extends Record> table, long[] keys);
 
+  /** Hints that these keys will not be read again. */
+  default void evict(Class<? extends Record> table, long[] keys) {}
+
   /** Hints at all that lookups read of some closed cells. */
   default void prefetchCells(long... cells) {
     long[] keys = Arrays.stream(cells).map(Names::key).toArray();
@@ -198,6 +201,11 @@ public interface Tables {
     @Override
     public void prefetch(Class<? extends Record> table, long[] keys) {
       view.prefetch(table, keys);
+    }
+
+    @Override
+    public void evict(Class<? extends Record> table, long[] keys) {
+      view.evict(table, keys);
     }
 
     @Override

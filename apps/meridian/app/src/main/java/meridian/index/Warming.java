@@ -156,24 +156,23 @@ final class Warming {
   }
 
   /**
-   * Reads some cells, and returns those of their children that are of the top or of this region.
+   * Reads some cells, and returns those of their children that this region holds.
    */
   private long[] read(Tables tables, long[] cells, boolean notingPages) {
     Far far = tables.far(catalog);
-    long[] held = Arrays.stream(cells).filter(cell -> far == null || far.isHeld(cell)).toArray();
-    tables.prefetchCells(held);
+    tables.prefetchCells(cells);
     if (Nodes.hasStreets(catalog)) {
       long[] keys = Arrays.stream(cells).map(Names::key).toArray();
       tables.prefetch(Streets.class, keys);
       Arrays.stream(keys).forEach(key -> tables.require(Streets.class, key));
     }
-    Arrays.stream(held).forEach(cell -> readCell(tables, cell));
+    Arrays.stream(cells).forEach(cell -> readCell(tables, cell));
     for (int i = 0; notingPages && i < cells.length; i++) {
       notePages(tables.places(cells[i]).ids());
     }
     return Arrays.stream(cells)
         .flatMap(cell -> Arrays.stream(tables.shape(cell).children().cells()))
-        .filter(child -> far == null || far.isOfTop(child) || far.isHeld(child))
+        .filter(child -> far == null || far.isHeld(child))
         .toArray();
   }
 

@@ -70,6 +70,7 @@ final class Neighbourhood implements Territory.Neighbours {
     territory = new Territory(region.index(), region.count(), this);
     // Pages of ids that the directory has no room for must not push the region's cells out.
     mirror.holdInPassing((table, key) -> table == IdPage.class || territory.isForeign(table, key));
+    mirror.followOnlyHeldPartitions();
     mirror.beforeEachView(view -> {
       territory.attach(view);
       var _ = view.hold(runs.add(view.version(), view));

@@ -374,6 +374,10 @@ public final class Service implements AutoCloseable {
       MirrorView view = link.latest();
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
       metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked());
+      metrics.gauge(
+          "meridian_followed_partitions",
+          "Partitions that push each run to this service.",
+          link.mirror().followedPartitionCount());
     }
     metrics.gauge(
         "meridian_needs_rebuild",

@@ -13,7 +13,6 @@ import meridian.index.region.Territory;
 import meridian.index.search.KeptClimbs;
 import meridian.rules.Catalog;
 import meridian.rules.Names;
-import meridian.rules.Shape;
 import meridian.rules.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +85,7 @@ public final class OneRegion implements Tables, Territory.Neighbours {
 
   /** A search with a queue goes through every open cell, wherever that is. */
   private boolean isOpenTop(long cell) {
-    return space.shape(cell).open() && !territory.isForeign(Shape.class, Names.key(cell));
+    return space.shape(cell).open() && far(space.require(Catalog.class, Catalog.KEY)).isOfTop(cell);
   }
 
   @Override

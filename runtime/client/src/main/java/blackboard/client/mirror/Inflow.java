@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * before it is announced, so they wait here in order, and their rows are made as they arrive.
  */
 public final class Inflow {
-  /** Rows are far larger than their patches, so they are made for only so many versions. */
-  public static final int MOST_PREPARED = 4;
+  /**
+   * Rows are far larger than their patches, so they are made for only so many versions. An early
+   * tier may be further ahead, and its rows are made as the mirror comes within that many.
+   */
+  private static final int MOST_PREPARED = 4;
 
   private static final int MOST_STRIDES = 1024;
 
@@ -87,10 +90,7 @@ public final class Inflow {
         if (push.version() - since <= MOST_PREPARED) path = path(push.version());
       }
     }
-    if (!path.isEmpty() && path.getLast().equals(stride)) {
-      preparer.prepare(since, path);
-      stride.prepared = true;
-    }
+    if (!path.isEmpty() && path.getLast().equals(stride)) prepare(since, path);
     CompletableFuture<Boolean> reached = null;
     synchronized (this) {
       heard = Math.max(heard, push.version());
@@ -101,6 +101,26 @@ public final class Inflow {
       }
     }
     if (reached != null) reached.complete(true);
+  }
+
+  /** Starts to make the rows of pushes that were too far ahead when they arrived. */
+  public void prepareAhead() {
+    long since;
+    List<Stride> path;
+    synchronized (this) {
+      since = shown;
+      path = path(Math.min(heard, shown + MOST_PREPARED));
+    }
+    if (path.stream().allMatch(stride -> stride.prepared)) return;
+    background.execute(() -> {
+      for (int end = 1; end <= path.size(); end++) prepare(since, path.subList(0, end));
+    });
+  }
+
+  private void prepare(long since, List<Stride> path) {
+    if (path.getLast().prepared) return;
+    preparer.prepare(since, path);
+    path.getLast().prepared = true;
   }
 
   /** The version after which pushes are wanted. */

@@ -102,6 +102,13 @@ public final class Stride {
     return new Part(version, Names.UNKNOWN, List.of());
   }
 
+  /** The way to a version in a partition that was not followed, so that any key may have changed. */
+  public static Stride unheard(long version) {
+    var stride = new Stride(new Reply.Version(version, 0), List.of());
+    stride.prepared = true;
+    return stride;
+  }
+
   /** A gap, with each table's changed keys if they are known. */
   public Stride(Reply.Version reached, List<Optional<Reply.Changed>> changed) {
     this.version = reached.version();

@@ -14,7 +14,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps a mirror's call open at one partition's leader, and tells it which keys the mirror holds.
- * Nothing depends on the leader's having that right, so an amendment may be late or lost.
+ * Nothing depends on the leader's having that right, so an amendment may be late or lost. It may
+ * rest while the mirror holds none, and then nothing is pushed.
  */
 public final class Subscription {
   /** A leader forgets a silent mirror after this long. Each renewal names all the keys afresh. */
@@ -25,6 +26,9 @@ public final class Subscription {
 
   /** Keys come and go in bursts, which share an amendment. */
   private static final long AMEND_MILLIS = 50;
+
+  /** To end a call and open another costs about as much as so many pushes of no use. */
+  private static final int IDLE_STEPS = 4;
 
   private final OpenSpace open;
   private final int partition;
@@ -41,6 +45,11 @@ public final class Subscription {
   private final Map<Integer, TreeMap<Long, Boolean>> untold = new TreeMap<>();
 
   private volatile boolean closed;
+  private volatile boolean resting;
+  private int idleSteps;
+
+  /** Whether a call is out, or about to be tried again. On the loop thread. */
+  private boolean calling;
 
   public Subscription(
       OpenSpace open, int partition, long subscriber, int[] types, LongSupplier since) {
@@ -54,19 +63,48 @@ public final class Subscription {
   }
 
   /** On the loop thread. */
-  public void renew() {
-    if (closed || namedCount() == 0 || open.client.isClosed()) return;
+  public void start() {
+    if (!calling) renew();
+  }
+
+  private void renew() {
+    calling = isWanted() && namedCount() > 0 && !open.client.isClosed();
+    if (!calling) return;
     Futures.when(
         open.partitions.subscribe(partition, this::request, LEASE_MILLIS, PATIENCE_MILLIS),
         _ -> renew(),
         _ -> open.client.network.schedule(RETRY_MILLIS, this::renew));
   }
 
+  private boolean isWanted() {
+    return !closed && !resting;
+  }
+
+  /** Notes that the mirror holds a key here, or is fetching one, which ends any rest. */
+  public synchronized void need() {
+    idleSteps = 0;
+    if (resting) {
+      resting = false;
+      open.client.network.execute(this::start);
+    }
+  }
+
+  /** Notes a step at which the mirror holds no key here. After a few, it rests. */
+  public synchronized void idle() {
+    if (!resting && ++idleSteps > IDLE_STEPS) {
+      resting = true;
+      open.client.network.execute(this::endCall);
+    }
+  }
+
+  public boolean isResting() {
+    return resting;
+  }
+
   /** Ends the open call, so that the next names these tables. On the loop thread. */
   public void widenTo(int[] more) {
-    boolean wasOpen = namedCount() > 0;
     types = more;
-    if (wasOpen) {
+    if (calling) {
       endCall();
     } else {
       renew();
@@ -81,7 +119,7 @@ public final class Subscription {
     List<Request.Keys> tables = new ArrayList<>();
     for (int i = 0, count = namedCount(); i < count; i++)
       tables.add(new Request.Keys(types[i], held[i].encode()));
-    long leaseMillis = closed ? 0 : Math.max(1, LEASE_MILLIS - ageMillis);
+    long leaseMillis = isWanted() ? Math.max(1, LEASE_MILLIS - ageMillis) : 0;
     return new Request.Subscribe(subscriber, since.getAsLong(), tables, leaseMillis);
   }
 
@@ -106,7 +144,7 @@ public final class Subscription {
       });
       untold.clear();
     }
-    if (!closed) tell(amend);
+    if (isWanted()) tell(amend);
   }
 
   /** On the loop thread. */
@@ -116,7 +154,7 @@ public final class Subscription {
   }
 
   private void endCall() {
-    tell(new Request.Subscribe(subscriber, 0, List.of(), 0));
+    if (calling) tell(new Request.Subscribe(subscriber, 0, List.of(), 0));
   }
 
   private void tell(Request request) {

@@ -138,11 +138,6 @@ public final class Far {
     return isForeign(owner) && territory.neighbours.isServed(owner);
   }
 
-  /** Whether even a cell's shape and places are only in another region, which can be asked. */
-  public boolean isServedBelowTop(long cell) {
-    return isServed(cell) && !isOfTop(cell);
-  }
-
   /** One of this region's subtrees, if it has any. */
   public Optional<Long> anyOwnSubtree(RandomGenerator random) {
     List<Subtree> own =
@@ -164,21 +159,26 @@ public final class Far {
     }
     Subtree subtree = plan.subtreeOf(home);
     if (subtree == null
-        ? tables.shape(home).site().spans(toCell)
+        ? plan.siteOf(home).spans(toCell)
         : subtree.equals(plan.subtreeOf(toCell))) {
       return null;
     }
-    long child = subtree == null ? home : subtree.root();
-    Shape parent =
-        tables.shape(subtree == null ? tables.shape(home).site().parent() : subtree.parent());
-    if (parent.children().open()[parent.children().indexOf(child)]) {
-      return null;
+    return subtree == null
+        ? highestStart(from, home, plan.siteOf(home).parent(), toCell)
+        : highestStart(from, subtree.root(), subtree.parent(), toCell);
+  }
+
+  /** The cells below a closed one are closed, so it reads no foreign shape unless some are open. */
+  private @Nullable Start highestStart(long from, long child, long parent, long toCell) {
+    if (!isHeld(parent) && !plan.siteOf(parent).spans(toCell)) {
+      Start higher = highestStart(from, parent, plan.siteOf(parent).parent(), toCell);
+      if (higher != null) {
+        return higher;
+      }
     }
-    while (!parent.open() && !isHeld(parent.cell()) && !parent.site().spans(toCell)) {
-      child = parent.cell();
-      parent = tables.shape(parent.site().parent());
-    }
-    return new Start(from, child, parent);
+    Shape shape = tables.shape(parent);
+    Shape.Children children = shape.children();
+    return children.open()[children.indexOf(child)] ? null : new Start(from, child, shape);
   }
 
   public Errand.Finding ask(long cell, Errand errand) {
@@ -214,8 +214,8 @@ public final class Far {
     for (int i = 0; i < rows; i++) {
       long tail = nodes.find(from.applyAsLong(i));
       long head = nodes.find(to.applyAsLong(i));
-      if (tail >= 0 && head >= 0 && isServedBelowTop(Names.entry(tail, head))) {
-        int owner = plan.ownerOf(Names.entry(tail, head));
+      if (tail >= 0 && head >= 0 && isServed(Names.entry(tail, head))) {
+        int owner = territory.holderOf(plan, Names.entry(tail, head));
         byRegion.computeIfAbsent(owner, _ -> new IntArrayList()).add(i);
         beforeWaiting();
       }

@@ -28,8 +28,11 @@ public final class RegionPlan {
   /** The cells whose numbers run from {@code firstNumber} to that of {@code root}. */
   public record Subtree(long root, long parent, int firstNumber, int region, Optional<Box> box) {}
 
+  /** A cell of the top. Its site is kept here so that its shape need not be. */
+  private record TopCell(Shape.Site site, int[] regions) {}
+
   private final List<Subtree> subtrees = new ArrayList<>();
-  private final LongObjectHashMap<int[]> regionsByTopCell = new LongObjectHashMap<>();
+  private final LongObjectHashMap<TopCell> top = new LongObjectHashMap<>();
   private final long[] roots;
   private final int regions;
   private final int firstNumber;
@@ -57,8 +60,8 @@ public final class RegionPlan {
       } else {
         int before = subtrees.size();
         split(tables, child, from);
-        regionsByTopCell.put(
-            child, subtrees.stream().skip(before).mapToInt(Subtree::region).distinct().toArray());
+        int[] under = subtrees.stream().skip(before).mapToInt(Subtree::region).distinct().toArray();
+        top.put(child, new TopCell(tables.shape(child).site(), under));
       }
       from = to + 1;
     }
@@ -83,7 +86,18 @@ public final class RegionPlan {
 
   /** The regions under a cell of the top. It is null for the root, and for any other cell. */
   int @Nullable [] regionsUnder(long cell) {
-    return regionsByTopCell.get(cell);
+    TopCell found = top.get(cell);
+    return found == null ? null : found.regions;
+  }
+
+  /** The cells of the top, but for the root. */
+  long[] topCells() {
+    return top.keys().toArray();
+  }
+
+  /** Where one of the {@link #topCells} stands in the tree. */
+  Shape.Site siteOf(long cell) {
+    return top.get(cell).site;
   }
 
   int ownerOf(long cell) {

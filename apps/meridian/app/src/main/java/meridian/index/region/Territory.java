@@ -20,9 +20,9 @@ import meridian.rules.Streets;
 import meridian.rules.Weights;
 
 /**
- * The region that one service holds of a space's maps, and its way to those who hold the rest. The
- * times of the top's cells are large and change in every run, so the service follows only those of
- * the cells above its own. It holds the other rows of the whole top.
+ * The region that one service holds of a space's maps, and its way to those who hold the rest. Of the
+ * top it holds only the cells above its own, since it is pushed every run of each partition of
+ * which it holds a row.
  */
 public final class Territory {
   /** The services of the other regions. */
@@ -75,10 +75,8 @@ public final class Territory {
   int foreignOwner(Class<?> table, long key) {
     if (CELL_TABLES.contains(table)) {
       for (Charts each : chartsByMap.values()) {
-        long cell = Names.cellAt(key);
-        boolean hasTimes = table == Weights.class || table == Clique.class;
-        int owner = hasTimes ? holderOf(each.plan, cell) : each.plan.ownerOf(cell);
-        if (owner != RegionPlan.EVERYONE && owner != region) {
+        int owner = holderOf(each.plan, Names.cellAt(key));
+        if (owner != region) {
           return owner;
         }
       }
@@ -87,7 +85,7 @@ public final class Territory {
   }
 
   /**
-   * A region that holds a cell's times, which is this one if it does. Askers spread over the
+   * A region that holds a cell, which is this one if it does. Askers spread over the
    * regions under a cell of the top.
    */
   int holderOf(RegionPlan plan, long cell) {
@@ -129,8 +127,18 @@ public final class Territory {
     }
     var plan = new RegionPlan(tables, catalog, regions);
     chartsByMap.keySet().retainAll(mapsInUse(tables));
-    return chartsByMap.computeIfAbsent(
-        catalog.map(), _ -> new Charts(plan, new Directory(catalog, plan)));
+    Charts charts =
+        chartsByMap.computeIfAbsent(
+            catalog.map(), _ -> new Charts(plan, new Directory(catalog, plan)));
+    long[] foreign =
+        Arrays.stream(plan.topCells())
+            .filter(cell -> holderOf(plan, cell) != region)
+            .map(Names::key)
+            .toArray();
+    // The plan has read these before anything could tell that they are another region's.
+    tables.evict(Shape.class, foreign);
+    tables.evict(Places.class, foreign);
+    return charts;
   }
 
   /** The served map, the one before it and the one being built. Their numbers may be far apart. */

@@ -64,7 +64,7 @@ public final class Unpacking extends Expansion {
     if (told != null && told.containsKey(vertex)) {
       return told.get(vertex);
     }
-    if (far != null && far.isServedBelowTop(Names.home(vertex))) {
+    if (far != null && far.isServed(Names.home(vertex))) {
       // An added edge has brought another region's vertex into the top.
       var naming = new Errand.Naming(new long[] {vertex});
       return ((Errand.Trail) far.ask(Names.home(vertex), naming)).ids()[0];
