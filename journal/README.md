@@ -189,6 +189,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Where the time goes](where-the-time-goes.md)
 - [Wide cells in tiles](wide-cells-in-tiles.md)
 - [Following the top](following-the-top.md)
+- [Following only some partitions](following-some-partitions.md)
 - [Slow and new services](slow-and-new-services.md)
 - [A task that knows it is late](a-task-that-knows-it-is-late.md)
 - [Vertices that do not exist](phantom-vertices.md)

@@ -29,3 +29,9 @@ The tests that this check changed ran in 28 histories, and one case failed once:
 So 26b81c94 replaced the check: the leaders must add up to six, and each node that is not slow must have at least its share.
 
 A second reader, a model, found that slightly weaker. It was tightened as advised in dba464a6, and now also demands three nodes, of which at least one is not slow.
+
+## A returner with its old disk
+
+A node was removed, joined again under the same id, and then got back the folder of its removed self, which ended it for good. The simulated operator only drained it, as it does any returner.
+A group that had also lost another node and its power then waited, and said to use `cluster remove`, which the operator never did. It now removes such a node, as it already did one that had returned under a new id.
+No check changed. Nobody else has read this yet.

@@ -109,7 +109,13 @@ final class Operator {
           && !member.draining()
           && granted().isDone()) {
         world.coverage().count("control: a drained node came back");
-        drain(cluster.node(member.id()));
+        SimNode node = cluster.node(member.id());
+        // With its new self's disk gone, it can never come back to hand anything over.
+        if (node.hasLeft() && node.hasDiskOfItsRemovedSelf()) {
+          remove(node);
+        } else {
+          drain(node);
+        }
       }
     }
   }
