@@ -155,9 +155,7 @@ final class Warming {
     return directory;
   }
 
-  /**
-   * Reads some cells, and returns those of their children that this region holds.
-   */
+  /** Reads some cells, and returns those of their children that this region holds. */
   private long[] read(Tables tables, long[] cells, boolean notingPages) {
     Far far = tables.far(catalog);
     tables.prefetchCells(cells);

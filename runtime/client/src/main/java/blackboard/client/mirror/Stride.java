@@ -102,7 +102,9 @@ public final class Stride {
     return new Part(version, Names.UNKNOWN, List.of());
   }
 
-  /** The way to a version in a partition that was not followed, so that any key may have changed. */
+  /**
+   * The way to a version in a partition that was not followed, so that any key may have changed.
+   */
   public static Stride unheard(long version) {
     var stride = new Stride(new Reply.Version(version, 0), List.of());
     stride.prepared = true;

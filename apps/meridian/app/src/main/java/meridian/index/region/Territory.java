@@ -20,8 +20,8 @@ import meridian.rules.Streets;
 import meridian.rules.Weights;
 
 /**
- * The region that one service holds of a space's maps, and its way to those who hold the rest. Of the
- * top it holds only the cells above its own, since it is pushed every run of each partition of
+ * The region that one service holds of a space's maps, and its way to those who hold the rest. Of
+ * the top it holds only the cells above its own, since it is pushed every run of each partition of
  * which it holds a row.
  */
 public final class Territory {
@@ -85,8 +85,8 @@ public final class Territory {
   }
 
   /**
-   * A region that holds a cell, which is this one if it does. Askers spread over the
-   * regions under a cell of the top.
+   * A region that holds a cell, which is this one if it does. Askers spread over the regions under
+   * a cell of the top.
    */
   int holderOf(RegionPlan plan, long cell) {
     int owner = plan.ownerOf(cell);
