@@ -406,7 +406,7 @@ class PushedChangesTest {
       int[] old = model[last].clone();
       model[last][0] = delay + 1;
       var written = scene.script.space.write(List.of(new Put(last, 0, delay + 1)));
-      scene.script.runFor(delay * delay * MILLIS / 20);
+      scene.script.runFor(MILLIS * delay * delay / 20);
       var first = before.load(Shelf.class, last);
       scene.script.await(written);
       MirrorView after = scene.reader.await(scene.mirror.fresh(LONG));
