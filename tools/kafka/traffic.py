@@ -6,7 +6,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -136,19 +136,27 @@ class Traffic:
         self.wanted.update({it: 10 + self.count for it in edges})
         return f"{edge}\t" + "\\n".join(f"{it},{it + 1},{10 + self.count}" for it in edges)
 
+    def pages(self) -> Iterator[dict[str, Any]]:
+        """A slow service ends a page early, however few rows it has."""
+        target = "/v1/traffic?stale=ok"
+        while target:
+            with HTTP.open(self.url + target, timeout=5) as reply:
+                page = json.load(reply)
+            yield page
+            target = page.get("next")
+
     def observe(self) -> None:
         try:
-            with HTTP.open(self.url + "/v1/traffic?stale=ok", timeout=5) as reply:
-                page = json.load(reply)
+            pages = list(self.pages())
         except (OSError, HTTPException):
             return
-        if page["run"] < self.seen_run:
+        if pages[0]["run"] < self.seen_run:
             return
-        now = {row[0]: row[2] for row in page["rows"]}
+        now = {row[0]: row[2] for page in pages for row in page["rows"]}
         for edge, before in self.seen.items():
             if now.get(edge, 0) < before:
                 require(False, f"edge {edge} went back from {before} to {now.get(edge)}")
-        self.seen, self.seen_run = now, page["run"]
+        self.seen, self.seen_run = now, pages[-1]["run"]
 
     def check(self) -> None:
         self.producer.finish()
