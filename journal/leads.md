@@ -57,3 +57,35 @@ None of these has been shown on real processes.
 - **Clocks.** Above nine nodes only a node's partners are asked for the time, and most of those may be fast.
 - **Tests.** Since level 4 went, `WritePlansTest` and `ZeroRowsTest` no longer cover the repeat of a write without a plan. `ClusterCommandTest.aReleaseThatHasFailed…` failed twice on a busy machine; one was before it was rewritten, and the other was not traced.
 - **Not yet tried by anyone but their authors:** the Kafka fixes, turning round, the charging of memory, and dozers.
+
+## Kafka, turning round and dozers, before 0.7.0
+
+All ran on real processes, at a load of 120 to 290 on 20 cores, and each once.
+
+**Held.**
+
+- **Kafka, three brokers with three replicas.** Brokers were killed, paused, cut off from the controller, wiped, moved to another port, replaced and killed all at once, and their partitions were reassigned. Half the connectors restarted during each kill, pause and cut.
+  All 222,400 records passed `kafka in`, a rule and `kafka out` once and in order, and no connector exited. None exited under `group.protocol=consumer` either, but that trial gave no verdict; see below.
+- **Kafka through the upgrade.** Both releases' connectors shared their groups, and were killed and swapped both ways. `cluster finalize`, a map's release and a kill of the node and the service followed, all under load.
+  All 171,300 events came once and in order. No edge of Meridian went back, and each ended with its last weight.
+- **Turning round,** on Monaco, Andorra and Utrecht. About 20,000 routes with bearings lay around restrictions, half of them among closures and jams. Each between two places equalled its table's cell, its annotations and steps added up, and none broke a restriction or used a closed edge.
+  In 836 tables of 20 places, no lawful way through a third place beat a cell; ways that used the last resort did, and five earlier such cases were not traced. Turns in mid-road that were looked into were the documented last resort, or at a road too narrow for cars.
+  With closures and added edges, no path, reach set or `nearest` named a vertex that the map lacks (Monaco and Andorra).
+- **Dozers,** on three nodes of 96 MB. 6,000 triggers waited on 300 keys each, while inputs raced younger triggers and nodes were killed. About 3,200 fired, each once and in its key's order: in runs with `inOrder()`, and without either. No node ended.
+
+**Not shown.**
+
+- A producer may hear of an added partition long after the topic has grown, and then only when a broker dies. One did so after 30 s, and its retries at the old partition got later timestamps than its first records at the new one. `kafka in` followed the timestamps, as the manual says.
+  But the manual's advice to pause producers is not enough unless they also refresh their metadata.
+- In runs, the dozers' trial needed three minutes more than without. The machine was crowded, so measure that on idle cores.
+- Tiny rows at a full follower, a deposed coordinator's offsets, and handmade phantoms were not tried. Nor was an exact oracle for times on a real map.
+
+**The outside check, rolling from 0.6.0** (seed 451311, `--slow 4`). It got through the roll forward, back and forward, `finalize`, and seven faults. The tester then spoiled it, by ending its proxies for a minute and by changing the checkout that it ran from. So it must be run again.
+Of 85 promises, 62 were kept, 18 untested and these five broken:
+
+| Promise | Judgement |
+|---|---|
+| `errors` | **Probably the product.** An incident's `PUT` with a `ttl` had 18 attempts at three services while no node could reach another. Its 372 later repeats, with the same key and body, got 400 "used for a different request". The space had been fenced a minute earlier, and a node's old disk had just been put back. Eight rounds with a paused lone node did not show it. |
+| `release-exact` | The checker. A release that timed out is not recorded, and the map switched all the same. Every answer since the last recorded release is exact for one map, with one switch, at run 2351. |
+| `progress`, `recovery` | The tester's two mistakes, and the crowded machine for a release that outlasted 240 s. Not each failed call was read. |
+| `rush-rate` | The crowded machine. |

@@ -35,3 +35,25 @@ A second reader, a model, found that slightly weaker. It was tightened as advise
 A node was removed, joined again under the same id, and then got back the folder of its removed self, which ended it for good. The simulated operator only drained it, as it does any returner.
 A group that had also lost another node and its power then waited, and said to use `cluster remove`, which the operator never did. It now removes such a node, as it already did one that had returned under a new id.
 No check changed. Nobody else has read this yet.
+
+## After 0.6.0
+
+A model that had written none of these changes read each one. It did not run the earlier forms.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `FullNodeTest`, its known issue | The failure must say "Refused", "is not available" and "leader", where it had to say "no leader". | Sound. It asserts an open bug, and its control must still serve. It would also accept another cause of a missing leader, as it did before. |
+| The checker of promise 1 | A removed tuple may be listed as in doubt, where it had to reach a client. | As strict. A listed tuple counts only once for each that a vanished taker got, and must have left the space. Takers never vanished before, so earlier histories are judged as they were. Seed 846125142 was mended in the product. |
+| The checker of watches | Half-done values no longer pass before `cluster finalize`. | Stricter. |
+| `stale_broker`, `lost_progress`, `remade_topic`, `transactions` | Names and shared set-up. | The same demands. |
+| `backup_mid_request` | The relay hides a request's place, where the case undid the service's second write. | Sound: the new rules cannot leave that state, and the demands are the same. |
+| The mishap `finalize` | Deleted with level 5. | Its case cannot arise. But no mishap now runs a connector through `cluster finalize`; one [trial](leads.md#kafka-turning-round-and-dozers-before-070) did. |
+| The script `late-reader-repeats-request` | Deleted. Its successor came after 13 minutes. | Covered. `FeedPlacesTest` repeats requests with no idempotency key, and the slow mishap `late_successor` remains. |
+| `FeedPlacesTest` | It lost the case of three partitions. | Slightly weaker: a feed's repeats through a release are no longer tried on a space that stays without tiers. Another test does release such a space under a feed. |
+| `FeedsTest`, `FeedsFixtureTest` | Refusals at levels 4 and 5 are gone, and the cases before finalize use 0.6.0's fixture. | Sound, since no cluster can be at those levels. An incident is now held to the right result at both levels. Their limits had gone from 120 s to 600, and are back. |
+| `ItineraryTest`, `OsrmTest` | They expect the new turning places and prices. | As strict: the oracle is still exact, and its towns have gained main roads and circles. |
+| `RandomStopsTest` | Its lower bound lets a car that has met a ban turn round for nothing anywhere later on that leg. | Weaker on towns with bans, where a route that wrongly skips a turn's price now fits between the bounds. Among main roads it checks no times at all. So no test has exact times for bans beside main roads. |
+| `scripts/check-routes.py` | It allows private roads, and skips the count of zones on any route that touches one. | Sound for what it judged before, since such routes used to fail. Their counts are unchecked. |
+| `WriteOrderTest`, a removal after a completion | In runs it no longer looks at the result, but only that the call waited. | The case is new since 0.6.0, and the manual promises no such order within a run. |
+
+The same reader changed `Traffic.observe` in `tools/kafka`, which read only the first page of `/v1/traffic`. A page ends after 250 ms, so on a crowded machine it reported a lost edge that a later page had. It now reads all pages, and demands the same. Nobody else has checked that.
