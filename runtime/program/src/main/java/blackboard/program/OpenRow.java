@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import blackboard.wire.FormatLevel;
 import blackboard.api.InPlace;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Outline;
@@ -121,8 +122,8 @@ public final class OpenRow implements InPlace<Object> {
   }
 
   /** What turns the stored bytes into the row as it is now. */
-  public byte[] patch() {
-    var patch = new Patch.Writer();
+  public byte[] patch(FormatLevel level) {
+    var patch = Patch.Writer.at(level);
     for (Words words : arrays) {
       words.addTo(patch);
     }
@@ -133,7 +134,7 @@ public final class OpenRow implements InPlace<Object> {
   public byte[] toBytes() {
     byte[] now = Arrays.copyOfRange(bytes, offset, offset + length);
     if (changed) {
-      Patch.applyInPlace(now, patch());
+      Patch.applyInPlace(now, patch(FormatLevel.FLOOR));
     }
     return now;
   }

@@ -54,6 +54,9 @@ public enum FormatChange {
   ARRIVAL_NUMBERS(7),
   /** Nodes guard every program's constants, so no jar asks for that. */
   UNASKED_GUARDS(7),
+
+  /** A patch that a task makes in place is in columns, and counts its repeats. */
+  COLUMN_PATCHES(7),
   ;
 
   private final int level;

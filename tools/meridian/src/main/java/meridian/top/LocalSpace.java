@@ -1,5 +1,6 @@
 package meridian.top;
 
+import blackboard.wire.FormatLevel;
 import static java.util.Objects.requireNonNull;
 
 import blackboard.api.Bag;
@@ -224,7 +225,7 @@ public class LocalSpace {
             });
     Map<Row, byte[]> patches = new HashMap<>();
     open.values().removeIf(edited -> !edited.isChanged());
-    open.forEach((row, edited) -> patches.put(row, edited.patch()));
+    open.forEach((row, edited) -> patches.put(row, edited.patch(FormatLevel.NEWEST)));
     long took = THREADS.getCurrentThreadCpuTime() - began;
     open.clear();
     ScratchArrays.current().reclaim();

@@ -1,5 +1,6 @@
 package blackboard.core.store;
 
+import blackboard.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.codec.Input;
@@ -196,7 +197,7 @@ class JournalTest {
   @Test
   void aPatchCopiesNoPage() {
     var live = new Store();
-    var patch = new Patch.Writer();
+    var patch = Patch.Writer.at(FormatLevel.NEWEST);
     patch.add(0, 1);
     live.put(0, 0, 0, 0, new byte[1000]);
     live.patch(0, 0, 0, 0, patch.finish());

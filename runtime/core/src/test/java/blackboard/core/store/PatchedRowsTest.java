@@ -1,5 +1,6 @@
 package blackboard.core.store;
 
+import blackboard.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,7 +63,7 @@ class PatchedRowsTest {
   void anImageCopiesEachLargeRowOnce() {
     int rowBytes = 1 << 20;
     var store = new Store();
-    var patch = new Patch.Writer();
+    var patch = Patch.Writer.at(FormatLevel.NEWEST);
     patch.add(0, 7);
     for (int row = 0; row < 8; row++) {
       store.put(0, 0, 0, row, new byte[rowBytes]);

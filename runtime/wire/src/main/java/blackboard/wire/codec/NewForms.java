@@ -37,10 +37,10 @@ public final class NewForms {
     };
   }
 
-  /** Notes that a later field is written, since it is not at its default. */
-  static void written(AnnotatedElement field) {
-    if (WITNESS.isBound() && needsLevel(field)) {
-      WITNESS.get().accept(field);
+  /** Notes that a form is written: by hand, or as a later field that is not at its default. */
+  public static void written(AnnotatedElement form) {
+    if (WITNESS.isBound() && needsLevel(form)) {
+      WITNESS.get().accept(form);
     }
   }
 

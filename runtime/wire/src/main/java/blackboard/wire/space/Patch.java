@@ -1,5 +1,7 @@
 package blackboard.wire.space;
 
+import blackboard.wire.FormatLevel;
+import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.SplitValue;
@@ -12,6 +14,9 @@ import java.util.Arrays;
  * How a row differs from an earlier one of the same length. Large rows are arrays of numbers, and
  * numbers that change together often change by the same amount. So a patch gives, for each changed
  * word of four bytes, what was added to it, and names a recent amount instead of repeating it.
+ *
+ * <p>There are two forms, and every reader takes both. One who knows what has changed writes a
+ * {@link ColumnPatch} if the level allows. Rows that are compared give this one:
  *
  * <pre>
  * | gap: 3 bits | amount: 5 bits | long gap, if any | new amount, if any |
@@ -44,7 +49,7 @@ public final class Patch {
   }
 
   public static byte[] between(byte[] before, byte[] after) {
-    var patch = new Writer();
+    var patch = new StepWriter();
     int gap;
     while ((gap = gap(before, after, patch.done)) >= 0) {
       int at = Math.min(patch.done + gap, after.length - WORD);
@@ -55,7 +60,22 @@ public final class Patch {
   }
 
   /** Makes a patch for one who knows what has changed. */
-  public static final class Writer {
+  public sealed interface Writer permits StepWriter, ColumnPatch.Writer {
+    /** Begins a patch for a cluster at some level. A thread may write only one at a time. */
+    static Writer at(FormatLevel level) {
+      return level.has(FormatChange.COLUMN_PATCHES) ? ColumnPatch.Writer.begin() : new StepWriter();
+    }
+
+    /** Adds an amount to the word at an offset, which lies after those before it. */
+    void add(int offset, int amount);
+
+    /** The same for one or more words side by side. */
+    void addToEach(int offset, int words, int amount);
+
+    byte[] finish();
+  }
+
+  private static final class StepWriter implements Writer {
     private static final int LONGEST_STEP_BYTES = 10;
 
     private final int[] recent = new int[SLOTS];
@@ -63,13 +83,13 @@ public final class Patch {
     private int size;
     private int done;
 
-    /** Adds an amount to the word at an offset, which lies after those before it. */
+    @Override
     public void add(int offset, int amount) {
       step(offset - done, amount);
       done = offset + WORD;
     }
 
-    /** The same for one or more words side by side. After the first, each takes the same byte. */
+    @Override
     public void addToEach(int offset, int words, int amount) {
       add(offset, amount);
       int end = size + words - 1;
@@ -109,6 +129,7 @@ public final class Patch {
       size = at;
     }
 
+    @Override
     public byte[] finish() {
       byte[] patch = Arrays.copyOf(bytes, size + 2);
       patch[size] = (byte) (LONG_GAP << AMOUNT_BITS);
@@ -161,6 +182,9 @@ public final class Patch {
   /** Takes the next patch from an input, having checked that it fits a row of some length. */
   public static byte[] read(Input in, int rowLength) {
     int start = in.position();
+    if (ColumnPatch.startsAt(in.array(), start)) {
+      return Arrays.copyOfRange(in.array(), start, new ColumnPatch(in).walk(in, rowLength, 1));
+    }
     int last = rowLength - WORD;
     int done = 0;
     while (true) {
@@ -224,6 +248,10 @@ public final class Patch {
    */
   private static int walk(
       byte[] patch, int offset, int length, int lastWord, Object row, int sign) {
+    if (ColumnPatch.startsAt(patch, offset)) {
+      var in = new Input(patch, offset, patch.length - offset);
+      return new ColumnPatch(in).walk(row, length, sign);
+    }
     int last = length - WORD;
     int[] recent = new int[SLOTS];
     int done = 0;

@@ -1,5 +1,6 @@
 package blackboard.core.engine.execution;
 
+import blackboard.wire.FormatLevel;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.core.engine.matching.Crowds;
@@ -186,6 +187,10 @@ final class Attempt implements Out {
       lent.add(Long.MIN_VALUE, Long.MAX_VALUE);
     }
     return lent == null ? null : misses.checkOf(need.spot(), lent);
+  }
+
+  FormatLevel level() {
+    return context.level();
   }
 
   boolean isHere(int partition) {

@@ -114,7 +114,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     var parcel = new ParcelView();
     boolean placed = isPlacedWithoutArrays(row, open, parcel);
     if (mayPatch && placed && changeOf(row) == null && liesAsOpened(row, open)) {
-      patches.add(new RowPatch(row, open.patch()));
+      patches.add(new RowPatch(row, open.patch(attempt.level())));
       return;
     }
     parcel.type = type.id();
