@@ -60,10 +60,10 @@ public final class Patch {
   }
 
   /** Makes a patch for one who knows what has changed. */
-  public sealed interface Writer permits StepWriter, ColumnPatch.Writer {
+  public sealed interface Writer permits StepWriter, ColumnWriter {
     /** Begins a patch for a cluster at some level. A thread may write only one at a time. */
     static Writer at(FormatLevel level) {
-      return level.has(FormatChange.COLUMN_PATCHES) ? ColumnPatch.Writer.begin() : new StepWriter();
+      return level.has(FormatChange.COLUMN_PATCHES) ? ColumnWriter.begin() : new StepWriter();
     }
 
     /** Adds an amount to the word at an offset, which lies after those before it. */

@@ -83,7 +83,7 @@ class ColumnPatchTest {
   @Test
   void repeatsAreCountedAndTheFloorKeepsItsForm() {
     assertThat(HexFormat.of().formatHex(thousandSevens(FormatLevel.NEWEST)))
-        .isEqualTo("e100" + "04000101" + "0201e707" + "00" + "07000000");
+        .isEqualTo("e100" + "08000201" + "0200ff03" + "0000e703" + "0001" + "07000000");
     assertThat(thousandSevens(FormatLevel.FLOOR)).hasSize(1005);
   }
 
