@@ -1,9 +1,6 @@
 package blackboard.wire.space;
 
-import static blackboard.wire.space.ColumnPatch.AGE_BITS;
-import static blackboard.wire.space.ColumnPatch.LONGEST_GAP;
-import static blackboard.wire.space.ColumnPatch.LONG_GAP;
-import static blackboard.wire.space.ColumnPatch.OLDEST;
+import static blackboard.wire.space.ColumnPatch.STEP;
 import static blackboard.wire.space.ColumnPatch.WORD;
 
 import blackboard.wire.codec.NewForms;
@@ -16,10 +13,14 @@ import java.util.Arrays;
  */
 final class ColumnWriter implements Patch.Writer {
   /** Fewer would save less than another stretch costs. */
-  private static final int LEAST_REPEATS = 6;
+  private static final int LEAST_REPEATS = 4;
 
   private static final int HASH_BITS = 8;
-  private static final int MOST_LISTED = 512;
+  private static final int LONGEST_GAP_BYTES = 0xff * WORD;
+
+  /** A stretch can name twice as many amounts, so it can use those of earlier ones. */
+  private static final int MOST_LISTED = 128;
+
   private static final int MOST_KEPT_STEPS = 1 << 14;
   private static final ThreadLocal<ColumnWriter> KEPT = ThreadLocal.withInitial(ColumnWriter::new);
 
@@ -34,10 +35,8 @@ final class ColumnWriter implements Patch.Writer {
 
   private final Output head = new Output();
   private final Output stretches = new Output();
-  private byte[] gaps = new byte[MOST_LISTED];
-  private byte[] steps = new byte[MOST_LISTED];
+  private byte[] steps = new byte[MOST_LISTED * STEP];
   private int[] amounts = new int[MOST_LISTED];
-  private int gapCount;
   private int stepCount;
   private int amountCount;
 
@@ -47,7 +46,6 @@ final class ColumnWriter implements Patch.Writer {
     writer.listedCount = 0;
     writer.done = 0;
     writer.stretches.reset();
-    writer.gapCount = 0;
     writer.stepCount = 0;
     writer.amountCount = 0;
     return writer;
@@ -76,14 +74,16 @@ final class ColumnWriter implements Patch.Writer {
 
   /** Turns the listed changes into stretches. So many more words follow the last. */
   private void encode(int lastRepeats) {
-    if (stepCount + listedCount > steps.length) {
+    if (stepCount + listedCount > amounts.length) {
       grow();
     }
     for (int first = 0; first < listedCount; ) {
       stretches.unsigned(listed[first] >>> Integer.SIZE);
       listed[first] = Integer.toUnsignedLong((int) listed[first]);
       int end = endOfSteps(first);
-      writeSteps(first, end);
+      int firstAmount = Math.max(0, amountCount + end - first - 2 * MOST_LISTED);
+      writeSteps(first, end, firstAmount);
+      stretches.unsigned(firstAmount);
       stretches.unsigned(end - first - 1);
       long repeat = Integer.toUnsignedLong((int) listed[end - 1]);
       for (first = end; first < listedCount && listed[first] == repeat; ) {
@@ -106,44 +106,40 @@ final class ColumnWriter implements Patch.Writer {
       if (repeats == LEAST_REPEATS) {
         return i + 1 - repeats;
       }
-      if (gap > LONGEST_GAP * WORD || (gap & (WORD - 1)) != 0) {
+      if (gap > LONGEST_GAP_BYTES || (gap & (WORD - 1)) != 0) {
         return i;
       }
     }
     return listedCount;
   }
 
-  /** Each step writes to every column, and moves on only in those that it needs. */
-  private void writeSteps(int first, int end) {
+  /** Each step writes its amount after the others, where it stays only if it is new. */
+  private void writeSteps(int first, int end, int firstAmount) {
     int[] known = amounts;
     int knownCount = amountCount;
-    int longGaps = gapCount;
     int toStep = stepCount - first;
     for (int i = first; i != end; i++) {
-      int gap = (int) (listed[i] >>> (Integer.SIZE + 2));
+      int gap = (int) (listed[i] >>> Integer.SIZE);
       int amount = (int) listed[i];
       int hash = (amount * 0x9e3779b1) >>> (Integer.SIZE - HASH_BITS);
       int index = indexes[hash];
-      int age = knownCount - index;
       int differs = known[index] ^ amount;
-      int isNew = (differs | -differs | (age - 1) | (OLDEST - age)) >> 31;
-      indexes[hash] = index + (age & isNew);
+      int isNew = (differs | -differs | (index - firstAmount) | (knownCount - 1 - index)) >> 31;
+      index += (knownCount - index) & isNew;
+      indexes[hash] = index;
       known[knownCount] = amount;
       knownCount -= isNew;
-      gaps[longGaps] = (byte) (gap - LONG_GAP);
-      longGaps += (LONG_GAP - 1 - gap) >>> 31;
-      steps[toStep + i] = (byte) (Math.min(gap, LONG_GAP) << AGE_BITS | (age & ~isNew));
+      ColumnPatch.STEPS.set(
+          steps, (toStep + i) * STEP, (char) ((index - firstAmount) << Byte.SIZE | gap >>> 2));
     }
     amountCount = knownCount;
-    gapCount = longGaps;
     stepCount = toStep + end;
   }
 
   private void grow() {
-    gaps = Arrays.copyOf(gaps, 2 * steps.length);
-    amounts = Arrays.copyOf(amounts, 2 * steps.length);
-    steps = Arrays.copyOf(steps, 2 * steps.length);
-    if (steps.length > MOST_KEPT_STEPS) {
+    steps = Arrays.copyOf(steps, 2 * amounts.length * STEP);
+    amounts = Arrays.copyOf(amounts, 2 * amounts.length);
+    if (amounts.length > MOST_KEPT_STEPS) {
       KEPT.remove();
     }
   }
@@ -158,15 +154,12 @@ final class ColumnWriter implements Patch.Writer {
     head.reset();
     head.raw(ColumnPatch.MARK);
     head.unsigned(stretches.size());
-    head.unsigned(gapCount);
-    head.unsigned(stepCount);
-    head.unsigned(amountCount);
-    byte[] patch =
-        new byte[head.size() + stretches.size() + gapCount + stepCount + amountCount * WORD];
+    head.unsigned(stepCount * STEP);
+    head.unsigned(amountCount * WORD);
+    byte[] patch = new byte[head.size() + stretches.size() + stepCount * STEP + amountCount * WORD];
     int at = append(head.array(), head.size(), patch, 0);
     at = append(stretches.array(), stretches.size(), patch, at);
-    at = append(gaps, gapCount, patch, at);
-    at = append(steps, stepCount, patch, at);
+    at = append(steps, stepCount * STEP, patch, at);
     for (int i = 0; i < amountCount; i++) {
       ColumnPatch.WORDS.set(patch, at + i * WORD, amounts[i]);
     }

@@ -82,8 +82,11 @@ class ColumnPatchTest {
 
   @Test
   void repeatsAreCountedAndTheFloorKeepsItsForm() {
-    assertThat(HexFormat.of().formatHex(thousandSevens(FormatLevel.NEWEST)))
-        .isEqualTo("e100" + "08000201" + "0200ff03" + "0000e703" + "0001" + "07000000");
+    var patch = Patch.Writer.at(FormatLevel.NEWEST);
+    patch.addToEach(2, 1000, 7);
+    assertThat(HexFormat.of().formatHex(patch.finish()))
+        .isEqualTo("e100" + "050204" + "020000e707" + "0000" + "07000000");
+    assertThat(thousandSevens(FormatLevel.NEWEST)).hasSizeLessThan(70);
     assertThat(thousandSevens(FormatLevel.FLOOR)).hasSize(1005);
   }
 
