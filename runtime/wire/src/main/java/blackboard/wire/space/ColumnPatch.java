@@ -14,11 +14,11 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * | mark | the three columns' sizes | stretches | steps | amounts |
- * stretch: | bytes to pass over | first amount | steps, less one | repeats |
- * step:    | words to pass over: 1 byte | amount, counted from the stretch's first: 1 byte |
+ * stretch: | bytes to pass over | first amount | steps, less one | whether they have counts |
+ * step:    | words to pass over | amount, counted from the stretch's first | count, less one |
  * </pre>
  *
- * <p>Each step adds its amount to one word. The repeats are further words that get the last one.
+ * <p>Each field of a step is a byte. It adds its amount to one word, or to as many as it counts.
  */
 @Since(7)
 final class ColumnPatch {
@@ -27,6 +27,7 @@ final class ColumnPatch {
 
   static final int WORD = Integer.BYTES;
   static final int STEP = Character.BYTES;
+  static final int COUNTED_STEP = STEP + 1;
 
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -38,6 +39,9 @@ final class ColumnPatch {
   private final int amountsStart;
   private final int end;
   private int nextStep;
+
+  /** The step of the last stretch that named the latest amount. */
+  private int highestStep;
 
   /** The offset in the row after the last word that was changed. */
   private int done;
@@ -70,9 +74,19 @@ final class ColumnPatch {
       while (stretches.hasRemaining()) {
         done += stretches.below(length - done);
         int amounts = amountsStart + WORD * stretches.below((end - amountsStart) / WORD);
-        int steps = stretches.below((amountsStart - nextStep) / STEP) + 1;
-        int last = takeSteps(row, length, sign, amounts, steps);
-        repeat(row, last, stretches.below((length - done) / WORD + 1));
+        int steps = stretches.below(amountsStart - nextStep) + 1;
+        boolean counted = stretches.below(2) == 1;
+        int first = nextStep;
+        nextStep += steps * (counted ? COUNTED_STEP : STEP);
+        if (nextStep < first || nextStep > amountsStart) {
+          throw misfit(length);
+        }
+        long reached =
+            counted ? addToMany(row, sign, amounts, first) : addToOne(row, sign, amounts, first);
+        if (reached > length || (highestStep >>> Byte.SIZE) >= (end - amounts) / WORD) {
+          throw misfit(length);
+        }
+        done = (int) reached;
       }
     } catch (IndexOutOfBoundsException _) {
       throw misfit(length);
@@ -80,32 +94,36 @@ final class ColumnPatch {
     return end;
   }
 
-  /** Returns what it added last. Only arrays' bounds are checked at each step. */
-  private int takeSteps(Object row, int length, int sign, int amounts, int count) {
+  /** Takes a stretch's steps, and returns where they end. Each checks only its arrays' bounds. */
+  private long addToOne(Object row, int sign, int amounts, int first) {
     byte[] bytes = patch;
     long at = done - WORD;
     int highest = 0;
-    int amount = 0;
-    for (int next = nextStep, limit = next + count * STEP; next != limit; next += STEP) {
+    for (int next = first, limit = nextStep; next != limit; next += STEP) {
       int step = (char) STEPS.get(bytes, next);
       at += (long) (step & 0xff) * WORD + WORD;
       highest = Math.max(highest, step);
-      amount = sign * (int) WORDS.get(bytes, amounts + (step >>> Byte.SIZE) * WORD);
-      add(row, (int) at, amount);
+      add(row, (int) at, sign * (int) WORDS.get(bytes, amounts + (step >>> Byte.SIZE) * WORD));
     }
-    if (at > length - WORD || (highest >>> Byte.SIZE) >= (end - amounts) / WORD) {
-      throw misfit(length);
-    }
-    done = (int) at + WORD;
-    nextStep += count * STEP;
-    return amount;
+    highestStep = highest;
+    return at + WORD;
   }
 
-  private void repeat(Object row, int amount, int words) {
-    for (int at = done, limit = at + words * WORD; at != limit; at += WORD) {
-      add(row, at, amount);
+  private long addToMany(Object row, int sign, int amounts, int first) {
+    byte[] bytes = patch;
+    long at = done;
+    int highest = 0;
+    for (int next = first, limit = nextStep; next != limit; next += COUNTED_STEP) {
+      int step = (char) STEPS.get(bytes, next);
+      at += (long) (step & 0xff) * WORD;
+      highest = Math.max(highest, step);
+      int amount = sign * (int) WORDS.get(bytes, amounts + (step >>> Byte.SIZE) * WORD);
+      for (long last = at + (long) (bytes[next + STEP] & 0xff) * WORD; at <= last; at += WORD) {
+        add(row, (int) at, amount);
+      }
     }
-    done += words * WORD;
+    highestStep = highest;
+    return at;
   }
 
   private static MalformedException misfit(int length) {

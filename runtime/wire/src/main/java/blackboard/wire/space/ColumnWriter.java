@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import static blackboard.wire.space.ColumnPatch.COUNTED_STEP;
 import static blackboard.wire.space.ColumnPatch.STEP;
 import static blackboard.wire.space.ColumnPatch.WORD;
 
@@ -12,22 +13,21 @@ import java.util.Arrays;
  * many. Each thread keeps a writer, whose arrays stay in the processor's cache.
  */
 final class ColumnWriter implements Patch.Writer {
-  /** Fewer would save less than another stretch costs. */
-  private static final int LEAST_REPEATS = 4;
-
-  private static final int HASH_BITS = 8;
   private static final int LONGEST_GAP_BYTES = 0xff * WORD;
+  private static final int MOST_WORDS = 0x100;
 
   /** A stretch can name twice as many amounts, so it can use those of earlier ones. */
-  private static final int MOST_LISTED = 128;
+  private static final int MOST_STEPS = 128;
 
-  private static final int MOST_KEPT_STEPS = 1 << 14;
+  private static final int HASH_BITS = 9;
+  private static final int MOST_KEPT_BYTES = 64 << 10;
   private static final ThreadLocal<ColumnWriter> KEPT = ThreadLocal.withInitial(ColumnWriter::new);
 
-  /** The changes that have yet to be encoded: the bytes before each, and its amount. */
-  private final long[] listed = new long[MOST_LISTED];
-
+  // The stretch that is being listed. Each step is the bytes before it and its amount, in a long.
+  private final long[] listed = new long[MOST_STEPS];
+  private final byte[] furtherWords = new byte[MOST_STEPS];
   private int listedCount;
+  private boolean isCounted;
   private int done;
 
   /** By an amount's hash, its index in {@link #amounts}. What earlier patches left never fits. */
@@ -35,90 +35,75 @@ final class ColumnWriter implements Patch.Writer {
 
   private final Output head = new Output();
   private final Output stretches = new Output();
-  private byte[] steps = new byte[MOST_LISTED * STEP];
-  private int[] amounts = new int[MOST_LISTED];
-  private int stepCount;
+  private byte[] steps = new byte[MOST_STEPS * COUNTED_STEP];
+  private int[] amounts = new int[MOST_STEPS];
+  private int stepBytes;
   private int amountCount;
+  private boolean isFinished = true;
 
-  /** This thread's, which must have finished any earlier patch that it still wants. */
+  /** This thread's, unless that is in use or was left halfway. */
   static ColumnWriter begin() {
     ColumnWriter writer = KEPT.get();
-    writer.listedCount = 0;
+    if (!writer.isFinished) {
+      writer = new ColumnWriter();
+      KEPT.set(writer);
+    }
+    writer.isFinished = false;
     writer.done = 0;
     writer.stretches.reset();
-    writer.stepCount = 0;
+    writer.stepBytes = 0;
     writer.amountCount = 0;
     return writer;
   }
 
   @Override
   public void add(int offset, int amount) {
-    if (listedCount == MOST_LISTED) {
-      encode(0);
+    int gap = offset - done;
+    if (listedCount == MOST_STEPS || gap > LONGEST_GAP_BYTES || (gap & (WORD - 1)) != 0) {
+      endStretch();
     }
-    listed[listedCount++] = (long) (offset - done) << Integer.SIZE | Integer.toUnsignedLong(amount);
+    listed[listedCount++] = (long) gap << Integer.SIZE | Integer.toUnsignedLong(amount);
     done = offset + WORD;
   }
 
   @Override
   public void addToEach(int offset, int words, int amount) {
-    int singly = words > LEAST_REPEATS ? 1 : words;
-    for (int i = 0; i < singly; i++) {
-      add(offset + i * WORD, amount);
-    }
-    if (words > singly) {
-      encode(words - singly);
-      done = offset + words * WORD;
+    for (int first = 0; first < words; first += MOST_WORDS) {
+      int further = Math.min(words - first, MOST_WORDS) - 1;
+      add(offset + first * WORD, amount);
+      furtherWords[listedCount - 1] = (byte) further;
+      isCounted |= further > 0;
+      done += further * WORD;
     }
   }
 
-  /** Turns the listed changes into stretches. So many more words follow the last. */
-  private void encode(int lastRepeats) {
-    if (stepCount + listedCount > amounts.length) {
-      grow();
+  private void endStretch() {
+    if (listedCount == 0) {
+      return;
     }
-    for (int first = 0; first < listedCount; ) {
-      stretches.unsigned(listed[first] >>> Integer.SIZE);
-      listed[first] = Integer.toUnsignedLong((int) listed[first]);
-      int end = endOfSteps(first);
-      int firstAmount = Math.max(0, amountCount + end - first - 2 * MOST_LISTED);
-      writeSteps(first, end, firstAmount);
-      stretches.unsigned(firstAmount);
-      stretches.unsigned(end - first - 1);
-      long repeat = Integer.toUnsignedLong((int) listed[end - 1]);
-      for (first = end; first < listedCount && listed[first] == repeat; ) {
-        first++;
-      }
-      stretches.unsigned(first - end + (first == listedCount ? lastRepeats : 0));
+    makeRoom();
+    int firstAmount = Math.max(0, amountCount + listedCount - 2 * MOST_STEPS);
+    stretches.unsigned(listed[0] >>> Integer.SIZE);
+    stretches.unsigned(firstAmount);
+    stretches.unsigned(listedCount - 1);
+    stretches.unsigned(isCounted ? 1 : 0);
+    listed[0] = Integer.toUnsignedLong((int) listed[0]);
+    int stride = isCounted ? COUNTED_STEP : STEP;
+    writeSteps(firstAmount, stride);
+    for (int i = 0; isCounted && i < listedCount; i++) {
+      steps[stepBytes + i * stride + STEP] = furtherWords[i];
+      furtherWords[i] = 0;
     }
+    stepBytes += listedCount * stride;
     listedCount = 0;
-  }
-
-  /** Finds the first change that no step can reach, or that begins enough repeats. */
-  private int endOfSteps(int first) {
-    int repeats = 0;
-    int last = (int) listed[first];
-    for (int i = first + 1, end = listedCount; i != end; i++) {
-      int gap = (int) (listed[i] >>> Integer.SIZE);
-      int differs = gap | ((int) listed[i] ^ last);
-      last = (int) listed[i];
-      repeats = (repeats + 1) & ~((differs | -differs) >> 31);
-      if (repeats == LEAST_REPEATS) {
-        return i + 1 - repeats;
-      }
-      if (gap > LONGEST_GAP_BYTES || (gap & (WORD - 1)) != 0) {
-        return i;
-      }
-    }
-    return listedCount;
+    isCounted = false;
   }
 
   /** Each step writes its amount after the others, where it stays only if it is new. */
-  private void writeSteps(int first, int end, int firstAmount) {
+  private void writeSteps(int firstAmount, int stride) {
     int[] known = amounts;
     int knownCount = amountCount;
-    int toStep = stepCount - first;
-    for (int i = first; i != end; i++) {
+    for (int i = 0, end = listedCount, at = stepBytes; i != end; i++, at += stride) {
       int gap = (int) (listed[i] >>> Integer.SIZE);
       int amount = (int) listed[i];
       int hash = (amount * 0x9e3779b1) >>> (Integer.SIZE - HASH_BITS);
@@ -129,37 +114,40 @@ final class ColumnWriter implements Patch.Writer {
       indexes[hash] = index;
       known[knownCount] = amount;
       knownCount -= isNew;
-      ColumnPatch.STEPS.set(
-          steps, (toStep + i) * STEP, (char) ((index - firstAmount) << Byte.SIZE | gap >>> 2));
+      ColumnPatch.STEPS.set(steps, at, (char) ((index - firstAmount) << Byte.SIZE | gap >>> 2));
     }
     amountCount = knownCount;
-    stepCount = toStep + end;
   }
 
-  private void grow() {
-    steps = Arrays.copyOf(steps, 2 * amounts.length * STEP);
-    amounts = Arrays.copyOf(amounts, 2 * amounts.length);
-    if (amounts.length > MOST_KEPT_STEPS) {
-      KEPT.remove();
+  private void makeRoom() {
+    if (stepBytes + listedCount * COUNTED_STEP > steps.length) {
+      steps = Arrays.copyOf(steps, 2 * steps.length);
+    }
+    if (amountCount + listedCount > amounts.length) {
+      amounts = Arrays.copyOf(amounts, 2 * amounts.length);
     }
   }
 
   @Override
   public byte[] finish() {
-    encode(0);
-    if (stepCount == 0) {
+    endStretch();
+    isFinished = true;
+    if (steps.length > MOST_KEPT_BYTES) {
+      KEPT.remove();
+    }
+    if (stepBytes == 0) {
       return Patch.empty();
     }
     NewForms.written(ColumnPatch.class);
     head.reset();
     head.raw(ColumnPatch.MARK);
     head.unsigned(stretches.size());
-    head.unsigned(stepCount * STEP);
+    head.unsigned(stepBytes);
     head.unsigned(amountCount * WORD);
-    byte[] patch = new byte[head.size() + stretches.size() + stepCount * STEP + amountCount * WORD];
+    byte[] patch = new byte[head.size() + stretches.size() + stepBytes + amountCount * WORD];
     int at = append(head.array(), head.size(), patch, 0);
     at = append(stretches.array(), stretches.size(), patch, at);
-    at = append(steps, stepCount * STEP, patch, at);
+    at = append(steps, stepBytes, patch, at);
     for (int i = 0; i < amountCount; i++) {
       ColumnPatch.WORDS.set(patch, at + i * WORD, amounts[i]);
     }

@@ -61,7 +61,7 @@ public final class Patch {
 
   /** Makes a patch for one who knows what has changed. */
   public sealed interface Writer permits StepWriter, ColumnWriter {
-    /** Begins a patch for a cluster at some level. A thread may write only one at a time. */
+    /** Begins a patch for a cluster at some level. Its writer is good until the next begins. */
     static Writer at(FormatLevel level) {
       return level.has(FormatChange.COLUMN_PATCHES) ? ColumnWriter.begin() : new StepWriter();
     }

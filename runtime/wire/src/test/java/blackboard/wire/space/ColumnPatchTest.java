@@ -31,7 +31,7 @@ class ColumnPatchTest {
     var patch = Patch.Writer.at(level);
     for (int at = 0; ; ) {
       at += 4 * random.nextInt(widestGap) + (random.nextInt(50) == 0 ? random.nextInt(4) : 0);
-      int words = random.nextInt(4) == 0 ? random.nextInt(1, 20) : 1;
+      int words = random.nextInt(4) == 0 ? random.nextInt(1, 2 << random.nextInt(10)) : 1;
       if (at + 4 * words > before.length) {
         return new Change(before, patch.finish(), after.array());
       }
@@ -82,11 +82,8 @@ class ColumnPatchTest {
 
   @Test
   void repeatsAreCountedAndTheFloorKeepsItsForm() {
-    var patch = Patch.Writer.at(FormatLevel.NEWEST);
-    patch.addToEach(2, 1000, 7);
-    assertThat(HexFormat.of().formatHex(patch.finish()))
-        .isEqualTo("e100" + "050204" + "020000e707" + "0000" + "07000000");
-    assertThat(thousandSevens(FormatLevel.NEWEST)).hasSizeLessThan(70);
+    assertThat(HexFormat.of().formatHex(thousandSevens(FormatLevel.NEWEST)))
+        .isEqualTo("e100" + "040c04" + "02000301" + "0000ff".repeat(3) + "0000e7" + "07000000");
     assertThat(thousandSevens(FormatLevel.FLOOR)).hasSize(1005);
   }
 
@@ -101,9 +98,7 @@ class ColumnPatchTest {
 
   private static byte[] thousandSevens(FormatLevel level) {
     var patch = Patch.Writer.at(level);
-    for (int i = 0; i < 1000; i++) {
-      patch.add(2 + 4 * i, 7);
-    }
+    patch.addToEach(2, 1000, 7);
     return patch.finish();
   }
 }
