@@ -44,6 +44,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Writes that share an entry](writes-that-share-an-entry.md)
 - [A leader's modes, and what holds up a version](the-leaders-modes.md)
 - [A journal of patches](a-journal-of-patches.md)
+- [Patches in columns](patches-in-columns.md)
 - [What is left of an update's cost, and of a hot task's](after-the-journal.md)
 
 ## Runs and versions
