@@ -1,7 +1,7 @@
 package blackboard.program;
 
-import blackboard.wire.FormatLevel;
 import blackboard.api.InPlace;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Outline;
 import blackboard.wire.space.Patch;

@@ -1,6 +1,5 @@
 package meridian.top;
 
-import blackboard.wire.FormatLevel;
 import static java.util.Objects.requireNonNull;
 
 import blackboard.api.Bag;
@@ -14,6 +13,7 @@ import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.ScratchArrays;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Patch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

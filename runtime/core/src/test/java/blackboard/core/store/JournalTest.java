@@ -1,8 +1,8 @@
 package blackboard.core.store;
 
-import blackboard.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Patch;

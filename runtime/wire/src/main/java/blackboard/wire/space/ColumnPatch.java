@@ -1,8 +1,8 @@
 package blackboard.wire.space;
 
-import blackboard.wire.codec.Since;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Since;
 import blackboard.wire.codec.SplitValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

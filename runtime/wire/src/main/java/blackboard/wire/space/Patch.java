@@ -1,7 +1,7 @@
 package blackboard.wire.space;
 
-import blackboard.wire.FormatLevel;
 import blackboard.wire.FormatChange;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.SplitValue;

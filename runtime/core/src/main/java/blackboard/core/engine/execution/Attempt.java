@@ -1,6 +1,5 @@
 package blackboard.core.engine.execution;
 
-import blackboard.wire.FormatLevel;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.core.engine.matching.Crowds;
@@ -23,6 +22,7 @@ import blackboard.program.InputDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import java.util.ArrayList;
