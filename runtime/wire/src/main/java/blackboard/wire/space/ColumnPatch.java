@@ -97,7 +97,7 @@ final class ColumnPatch {
   /** Takes a stretch's steps, and returns where they end. Each checks only its arrays' bounds. */
   private long addToOne(Object row, int sign, int amounts, int first) {
     byte[] bytes = patch;
-    long at = done - WORD;
+    long at = (long) done - WORD;
     int highest = 0;
     for (int next = first, limit = nextStep; next != limit; next += STEP) {
       int step = (char) STEPS.get(bytes, next);
