@@ -143,7 +143,7 @@ final class ColumnWriter implements Patch.Writer {
     head.raw(ColumnPatch.MARK);
     head.unsigned(stretches.size());
     head.unsigned(stepBytes);
-    head.unsigned(amountCount * WORD);
+    head.unsigned((long) amountCount * WORD);
     byte[] patch = new byte[head.size() + stretches.size() + stepBytes + amountCount * WORD];
     int at = append(head.array(), head.size(), patch, 0);
     at = append(stretches.array(), stretches.size(), patch, at);
