@@ -1,9 +1,11 @@
 package blackboard.client;
 
+import java.time.Duration;
 /** A call that did not succeed. Its kind says whether it may have changed anything. */
 public abstract sealed class BlackboardException extends RuntimeException {
   private final Reason reason;
   private final String message;
+  private Duration retryAfter = Duration.ZERO;
 
   private BlackboardException(Reason reason, String message) {
     super(message);
@@ -14,6 +16,18 @@ public abstract sealed class BlackboardException extends RuntimeException {
   /** Why it was refused, or what stopped it from finishing. */
   public Reason reason() {
     return reason;
+  }
+
+  /** How long to wait before trying again, if the space is overloaded. Otherwise zero. */
+  public Duration retryAfter() {
+    return retryAfter;
+  }
+
+  /** Sets that time. */
+  @Internal
+  public BlackboardException retryingAfter(Duration time) {
+    retryAfter = time;
+    return this;
   }
 
   /** Never null. */

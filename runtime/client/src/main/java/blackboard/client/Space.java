@@ -93,6 +93,7 @@ public final class Space {
         return client.awaitChange(write.get());
       } catch (Refused e) {
         if (e.reason() != Reason.BUSY || System.nanoTime() - deadlineNanos >= 0) throw e;
+        LockSupport.parkNanos(Math.min(e.retryAfter().toNanos(), deadlineNanos - System.nanoTime()));
       }
       while (client.pendingBytes.get() > client.settings.pendingBytes() / 2
           && System.nanoTime() - deadlineNanos < 0) {

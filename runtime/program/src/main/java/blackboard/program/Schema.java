@@ -1,5 +1,7 @@
 package blackboard.program;
 
+import blackboard.wire.space.Tuple;
+import java.util.BitSet;
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
 import java.util.Comparator;
@@ -189,6 +191,17 @@ public final class Schema {
   /** The rules in the order of their declaration, and then one for each {@code expireAfter}. */
   public List<RuleDef> rules() {
     return rules;
+  }
+
+  /** How many of these tuples would start tasks. */
+  public int countTriggers(List<Tuple> tuples) {
+    var isTrigger = new BitSet();
+    rules().forEach(rule -> isTrigger.set(rule.trigger().id()));
+    int count = 0;
+    for (Tuple tuple : tuples) {
+      count += tuple.type() >= 0 && isTrigger.get(tuple.type()) ? 1 : 0;
+    }
+    return count;
   }
 
   public List<QueryDef> queries() {

@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -8,6 +9,7 @@ public final class HttpError extends RuntimeException {
   private final int status;
   private final String code;
   private final TreeMap<String, String> fields;
+  private long retrySeconds = 1;
 
   public HttpError(int status, String code, String message) {
     this(status, code, Map.of("error", code, "message", message));
@@ -24,7 +26,15 @@ public final class HttpError extends RuntimeException {
   public HttpError with(String field, String value) {
     var fuller = new HttpError(status, code, fields);
     fuller.fields.putIfAbsent(field, value);
+    fuller.retrySeconds = retrySeconds;
     return fuller;
+  }
+
+  /** The same error, with a time for {@code Retry-After}. That counts whole seconds, from 1. */
+  public HttpError retryingAfter(Duration time) {
+    var later = new HttpError(status, code, fields);
+    later.retrySeconds = Math.max(1, Math.ceilDiv(time.toMillis(), 1000));
+    return later;
   }
 
   public static HttpError badRequest(String message) {
@@ -65,7 +75,7 @@ public final class HttpError extends RuntimeException {
     Response response = Response.json(status, fields);
     return switch (status) {
       case 401 -> response.with("www-authenticate", "Basic realm=\"blackboard\"");
-      case 429, 503 -> response.with("retry-after", "1");
+      case 429, 503 -> response.with("retry-after", Long.toString(retrySeconds));
       default -> response;
     };
   }

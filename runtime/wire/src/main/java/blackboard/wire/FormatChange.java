@@ -57,6 +57,8 @@ public enum FormatChange {
 
   /** A patch that a task makes in place is in columns, and counts its repeats. */
   COLUMN_PATCHES(7),
+  /** A leader that is behind says so, and grants room for whole writes. */
+  ADMISSION_BY_DELAY(7),
   ;
 
   private final int level;

@@ -404,7 +404,7 @@ public final class Service implements AutoCloseable {
             case INVALID -> HttpError.badRequest(message);
             case FORBIDDEN -> HttpError.unavailable("the cluster refuses this service: " + message);
             case TOO_LARGE -> HttpError.tooLarge(message);
-            case BUSY, FULL -> HttpError.busy(message);
+            case BUSY, FULL -> HttpError.busy(message).retryingAfter(e.retryAfter());
             case NOT_FOUND, UNAVAILABLE, EXPIRED -> HttpError.unavailable(message);
           };
       case BlackboardException.Unknown _ ->

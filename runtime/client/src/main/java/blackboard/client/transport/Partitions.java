@@ -48,6 +48,8 @@ public final class Partitions {
   public final RandomGenerator random;
   public final int space;
   public final int count;
+  public final WriteGate gate = new WriteGate(this);
+  private final RetryBudget retries = new RetryBudget();
   private final PartitionTable table;
   private final Router router;
   private final MapCache directory;
@@ -428,7 +430,7 @@ public final class Partitions {
             reply ->
                 copies.mayGoOnAfter(reply)
                     ? Optional.of(Router.Setback.REDATE)
-                    : judgeChange(reply),
+                    : judgeChange(partition, reply),
             Optional.of(copies),
             0),
         patience(timeoutMillis));
@@ -472,8 +474,17 @@ public final class Partitions {
     return enteredRevision;
   }
 
-  private Optional<Router.Setback> judgeChange(Reply reply) {
+  private Optional<Router.Setback> judgeChange(int partition, Reply reply) {
     noteRevision(reply);
+    if (reply instanceof Reply.Saved saved) {
+      retries.restore(partition);
+      if (saved.isBehind()) gate.noteBehind(partition);
+    } else if (reply instanceof Reply.Refused refused && refused.retryMillis() > 0) {
+      gate.noteBehind(partition);
+      long millis = retries.delayMillis(partition, refused.retryMillis(), millis());
+      return Optional.of(
+          new Router.Setback(Reason.BUSY, refused.message(), Router.Remedy.WAIT, millis));
+    }
     if (reply instanceof Reply.Passed(int last, int present)) {
       String why = "the write was for revision %d, and the space is at %d".formatted(last, present);
       return judge(new Reply.Refused(Reply.Why.INVALID, why));
@@ -482,7 +493,7 @@ public final class Partitions {
   }
 
   private static Optional<Router.Setback> judge(Reply reply) {
-    if (!(reply instanceof Reply.Refused(Reply.Why why, String message))) return Optional.empty();
+    if (!(reply instanceof Reply.Refused(Reply.Why why, String message, var _))) return Optional.empty();
     return Optional.of(
         switch (why) {
           case INVALID -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE_EVER);

@@ -1,5 +1,6 @@
 package blackboard.client.transport;
 
+import java.time.Duration;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -69,7 +70,14 @@ public final class Router {
     ELSEWHERE
   }
 
-  public record Setback(Reason reason, String message, Remedy remedy) {
+  /**
+   * @param retryMillis how long to {@link Remedy#WAIT} at least
+   */
+  public record Setback(Reason reason, String message, Remedy remedy, long retryMillis) {
+    public Setback(Reason reason, String message, Remedy remedy) {
+      this(reason, message, remedy, 0);
+    }
+
     static final Setback REDATE = new Setback(Reason.UNAVAILABLE, "", Remedy.AGAIN);
   }
 
@@ -99,6 +107,7 @@ public final class Router {
       long waitMillis) {}
 
   private static final long DOUBT_MILLIS = 10;
+  private static final long LAST_TRY_MILLIS = 100;
 
   private final Network network;
   private final NodeConnections links;
@@ -231,6 +240,7 @@ public final class Router {
     private boolean isFailing;
     private Reason reason = Reason.UNAVAILABLE;
     private String advice = "";
+    private Duration retryAfter = Duration.ZERO;
     private String lastLoss = "no node was tried";
     private @Nullable Setback lacking;
 
@@ -579,7 +589,11 @@ public final class Router {
         case AGAIN -> attemptBefore(deadlineNanos + Expiry.GRACE_MILLIS * 1_000_000);
         case WAIT -> {
           pursuit.fail(node);
-          attemptAfter(pursuit.pauseMillis());
+          retryAfter = Duration.ofMillis(setback.retryMillis());
+          // The last try comes just before the call's end.
+          long leftMillis = (deadlineNanos - network.nanos()) / 1_000_000;
+          long advisedMillis = Math.min(setback.retryMillis(), leftMillis - LAST_TRY_MILLIS);
+          attemptAfter(Math.max(pursuit.pauseMillis(), advisedMillis));
         }
         case ELSEWHERE -> {
           lacking = setback;
@@ -611,9 +625,9 @@ public final class Router {
       if (doubtMillis > 0) {
         network.schedule(doubtMillis, () -> fail(why, message));
       } else if (expiry != null && isInDoubt()) {
-        result.completeExceptionally(new Unknown(why, message));
+        result.completeExceptionally(new Unknown(why, message).retryingAfter(retryAfter));
       } else {
-        result.completeExceptionally(new Refused(why, message));
+        result.completeExceptionally(new Refused(why, message).retryingAfter(retryAfter));
       }
     }
   }

@@ -176,6 +176,12 @@ public final class WriteBatch {
     return indexes;
   }
 
+  public int triggersAt(int partition) {
+    return pieces.getOrDefault(partition, List.of()).stream()
+        .mapToInt(piece -> types.schema.countTriggers(piece.tuples))
+        .sum();
+  }
+
   public Stream<Piece> allPieces() {
     return pieces.values().stream().flatMap(List::stream);
   }

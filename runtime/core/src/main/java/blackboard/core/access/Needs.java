@@ -54,6 +54,7 @@ public final class Needs {
           Need.WRITE,
           Set.of(
               Request.Write.class,
+              Request.AskRoom.class,
               Request.Remove.class,
               Request.RemoveUpTo.class,
               Request.Append.class,

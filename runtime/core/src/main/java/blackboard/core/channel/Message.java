@@ -9,8 +9,16 @@ import java.util.Optional;
 
 /** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
 public sealed interface Message {
-  /** A message as it travels, with the number of its sender's life, and its phase. */
-  record Mail(long life, Phase phase, Message message) {}
+  /**
+   * A message as it travels, with the number of its sender's life, and its phase.
+   *
+   * @param excessMillis for how long its sender expects to have no room for new work
+   */
+  record Mail(long life, Phase phase, Message message, @Since(7) int excessMillis) {
+    public Mail(long life, Phase phase, Message message) {
+      this(life, phase, message, 0);
+    }
+  }
 
   /**
    * A channel's encoded {@link Chunk}, numbered from 0.

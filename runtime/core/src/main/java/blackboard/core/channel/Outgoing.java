@@ -46,6 +46,7 @@ public final class Outgoing implements OtherLeaders {
   private final List<Answer> kept = new ArrayList<>();
   private long keptBytes;
   private Keeping keeping = Keeping.NOTHING;
+  private int excessMillis;
 
   public Outgoing(Leadership leadership, int space, long life) {
     this.leadership = leadership;
@@ -90,6 +91,11 @@ public final class Outgoing implements OtherLeaders {
       case Reply.Remembered _, Reply.Step _ -> false;
       default -> true;
     };
+  }
+
+  /** Sets what messages say of this partition's overload from now on. */
+  public void tellExcess(int millis) {
+    excessMillis = millis;
   }
 
   public void keep(Keeping what) {
@@ -166,7 +172,7 @@ public final class Outgoing implements OtherLeaders {
           new Group(space, addressed.partition),
           MAIL.encode(
               new Message.Mail(
-                  life, addressed.phase == null ? phase : addressed.phase, addressed.message)),
+                  life, addressed.phase == null ? phase : addressed.phase, addressed.message, excessMillis)),
           prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();

@@ -68,6 +68,7 @@ public final class Receivers {
   private final Relief relief = new Relief();
   private long restingBytes;
   private long arrivalBytes;
+  private long acceptedBytes;
 
   /** Of the arrivals that are not deferred. The others are mostly never stored. */
   private long promptBytes;
@@ -339,6 +340,11 @@ public final class Receivers {
     return arrivalBytes;
   }
 
+  /** All that this leader has accepted. */
+  public long acceptedBytes() {
+    return acceptedBytes;
+  }
+
   public long restingBytes() {
     return restingBytes;
   }
@@ -411,6 +417,7 @@ public final class Receivers {
       engine.receive(receiver.from, letter);
     }
     receiver.accepted++;
+    acceptedBytes += arrival.bytes.length;
     receiver.usedRelief = receiver.toldRelief;
     receiver.unacknowledgedBytes += arrival.bytes.length;
     if (receiver.unacknowledgedBytes >= ackBytes

@@ -383,6 +383,12 @@ public final class Senders implements Post {
     return unacknowledged.size() - patient.size();
   }
 
+  /** Whether a partition has yet to acknowledge a chunk. */
+  public boolean feeds(int partition) {
+    Sender sender = senders.get(partition);
+    return sender != null && sender.acknowledged < sender.sent;
+  }
+
   public boolean isAcknowledged(Due due) {
     return sender(due.to()).acknowledged >= due.count();
   }

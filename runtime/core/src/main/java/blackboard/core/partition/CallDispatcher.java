@@ -52,6 +52,11 @@ final class CallDispatcher {
           outgoing.answerIfLeading(caller, report.inspection().doubts(list));
       case Request.GetStats() ->
           outgoing.answer(caller, report.inspection().stats(parts.term, busyNanos.getAsLong()));
+      case Request.AskRoom(long triggers) -> {
+        // It is only advice, so it need not wait for a commit.
+        parts.weighWork();
+        caller.answer(Outgoing.REPLIES.encode(parts.intake.grant(triggers)));
+      }
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));
       case Request.GetKeysAge() -> outgoing.answerIfLeading(caller, revisions.keysAge());
       case Request.GetOldCallsTime() -> outgoing.answerIfLeading(caller, revisions.oldCallsTime());

@@ -112,6 +112,9 @@ final class Leader {
     if (parts.tiering.cannotFollow(ledger.phase(), mail.phase(), surroundings.program())) {
       return;
     }
+    if (mail.excessMillis() > 0 && senders.feeds(from)) {
+      parts.intake.hear(mail.excessMillis());
+    }
     boolean bringsWork = false;
     switch (mail.message()) {
       case Message.Data data -> {
@@ -211,6 +214,7 @@ final class Leader {
   private long runBatch(Optional<Loaded> loaded, long startNanos) {
     context.raiseLevel(surroundings.level());
     calls.beginBatch();
+    parts.weighWork();
     // No version may lack a merge whose arrival it has.
     boolean owesMerges = OwedMerges.anyIn(context.store);
     boolean awaitsEngine = owesMerges ? parts.currentEngine() == null : runNeedsEngine();
@@ -400,6 +404,7 @@ final class Leader {
   private void serveCalls(Engine engine, Entered entered, Batch batch) {
     boolean inRuns = parts.isInRuns();
     if (entered.admitsRun && inRuns) {
+      parts.intake.runAdmitted();
       calls.admitRun(engine);
     }
     calls.endHandovers(engine);

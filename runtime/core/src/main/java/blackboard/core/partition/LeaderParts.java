@@ -1,5 +1,8 @@
 package blackboard.core.partition;
 
+import blackboard.wire.FormatChange;
+import blackboard.core.verbs.TriggerLimit;
+import blackboard.core.admission.Admission;
 import blackboard.core.channel.ChannelPace;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
@@ -42,6 +45,7 @@ final class LeaderParts {
   final Outgoing outgoing;
   final ChannelPace pace;
   final RunAdmission admission;
+  final Admission intake;
   final Receivers receivers;
   final Senders senders;
   final Calls calls;
@@ -84,9 +88,9 @@ final class LeaderParts {
     admission = new RunAdmission(context, ledger);
     receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
-    calls =
-        new Calls(
-            context, term, ledger, outgoing, senders, surroundings, this::isBacklogged, inspection);
+    intake = new Admission(surroundings.limits().backlogTasks(), context.clockMillis);
+    var overload = new TriggerLimit(context, intake, this::isBacklogged);
+    calls = new Calls(context, term, ledger, outgoing, senders, surroundings, overload, inspection);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
     indexBuilder = new IndexBuilder(context, ledger, surroundings);
@@ -186,6 +190,25 @@ final class LeaderParts {
   long backlog() {
     return (engine == null ? 0 : engine.backlog())
         + receivers.arrivalBytes() / PartitionLimits.TASK_BYTES;
+  }
+
+  /** Tells the admission of writes how things stand, and this partition's senders. */
+  void weighWork() {
+    if (engine == null) {
+      return;
+    }
+    intake.note(
+        new Admission.Figures(
+            isInRuns(),
+            engine.firedInAll(),
+            engine.backlog(),
+            receivers.acceptedBytes(),
+            receivers.arrivalBytes(),
+            pace.spanMillis()),
+        context.clockMillis);
+    if (context.level().has(FormatChange.ADMISSION_BY_DELAY)) {
+      outgoing.tellExcess(intake.excessToTell());
+    }
   }
 
   private boolean isBacklogged() {

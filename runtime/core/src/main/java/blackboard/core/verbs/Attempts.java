@@ -250,7 +250,7 @@ final class Attempts {
     }
     replyBytes += bytes.length;
     if (Changes.joinsNextRun(call.request)) {
-      changes.leases().acknowledge(call, bytes, engine);
+      changes.leases().acknowledge(call, changes.writes().limit().withAdvice(reply, bytes), engine);
     } else {
       answer(call, reply, bytes, engine);
     }

@@ -7,8 +7,12 @@ public final class Refusal extends RuntimeException {
   public final Reply.Refused reply;
 
   public Refusal(Reply.Why why, String message) {
-    super(message, null, false, false);
-    reply = new Reply.Refused(why, message);
+    this(new Reply.Refused(why, message));
+  }
+
+  Refusal(Reply.Refused reply) {
+    super(reply.message(), null, false, false);
+    this.reply = reply;
   }
 
   public static Refusal invalid(String message) {

@@ -11,7 +11,6 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Writes tuples, and removes the rows of tables. */
@@ -20,15 +19,16 @@ record WriteVerbs(
     Editor editor,
     Inbox inbox,
     Deliveries deliveries,
-    BooleanSupplier isBacklogged) {
+    TriggerLimit limit) {
   Outcome write(Request.Write write, Turn turn) {
     editor.refuseIfHeld();
     Engine engine = turn.engine();
     editor.newerClients().checkTuples(write.id(), write.tuples(), engine);
+    int triggers = engine.schema().countTriggers(write.tuples());
     if (engine.schema().inRuns()
         ? !inbox.hasRoomForWrites(engine)
-        : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples())) {
-      throw editor.busy();
+        : triggers > 0 && limit.isReached()) {
+      throw limit.refusal(editor.busy());
     }
     List<Parcel> parcels = ownParcels(engine, write.tuples());
     deliveries.refuseIfBarred(() -> parcels.stream().map(Parcel::spot));
@@ -36,6 +36,7 @@ record WriteVerbs(
         .or(() -> editor.needKeys(parcels, turn))
         .orElseGet(() -> {
           OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
+          limit.admission().add(triggers);
           return new Ready(editor.edit(new Edit.Add(parcels), engine));
         });
   }
@@ -66,11 +67,6 @@ record WriteVerbs(
         .or(() -> turn.need(Set.of(spot)))
         .orElseGet(() ->
             new Ready(editor.edit(new Edit.Remove(spot, remove.position().row()), turn.engine())));
-  }
-
-  private static boolean triggersRule(Engine engine, List<Tuple> tuples) {
-    return engine.schema().rules().stream()
-        .anyMatch(rule -> tuples.stream().anyMatch(tuple -> tuple.type() == rule.trigger().id()));
   }
 
   private static Spot spot(TupleType type, Position position) {

@@ -523,4 +523,11 @@ public sealed interface Request {
    */
   @Since(5)
   record GetDataVersion() implements Request {}
+
+  /**
+   * To a leader that has said that it is behind, from a client at which so many triggers wait for
+   * it. Gets {@link Reply.Room}.
+   */
+  @Since(7)
+  record AskRoom(long triggers) implements Request {}
 }

@@ -1,0 +1,147 @@
+package blackboard.core.admission;
+
+import blackboard.wire.space.Reply;
+
+/**
+ * Lets clients' triggers into one leader as fast as it works them off. Nothing else waits here,
+ * since takes, completions and chunks finish work that has been let in.
+ *
+ * <p>A leader sees only a piece of each write, so refusing pieces leaves no write whole. Instead it
+ * saves the piece and says that it is <i>behind</i>. That client then asks for room before it begins
+ * another write. Pieces are refused only far past the target, which takes clients that have not
+ * asked. journal/admission-by-delay.md has the reasons.
+ */
+public final class Admission {
+  /** Pieces are refused once there will be no room for so long. */
+  private static final long REFUSING_MILLIS = 1000;
+
+  /** A grant that has not been used by then is taken to be lost. */
+  private static final long GRANT_MILLIS = 200;
+
+  /** Clients go on asking until there has been room for so long. */
+  private static final long CALM_MILLIS = 1000;
+
+  private static final int LEAST_RETRY_MILLIS = 20;
+  private static final int MOST_RETRY_MILLIS = 5000;
+
+  /** Rules may keep up a backlog for good, so one trigger passes this often whatever the delay. */
+  private static final long TRICKLE_MILLIS = 4;
+
+  /** The parts of the most tasks that may wait however slow they are. */
+  private static final int FREE_PART = 16;
+
+  private static final int FREE_PART_IN_RUNS = 4;
+
+  /** On a larger heap no more are free than on one that has room for so many. */
+  private static final long USUAL_MOST_TASKS = 1 << 16;
+
+  /**
+   * What a leader has done, and has yet to do.
+   *
+   * @param fired the tasks so far
+   * @param acceptedBytes the chunks so far
+   * @param arrivalBytes the chunks that wait
+   * @param spanMillis how long chunks wait on purpose, to share a batch
+   */
+  public record Figures(
+      boolean inRuns,
+      long fired,
+      long backlog,
+      long acceptedBytes,
+      long arrivalBytes,
+      int spanMillis) {}
+
+  private final TaskQueue queue;
+  private final RunSize runs;
+  private Workload workload;
+
+  private long nowMillis;
+  private long granted;
+  private long grantedMillis;
+  private long calmMillis;
+  private long trickleMillis;
+
+  /**
+   * @param mostTasks how many tasks a partition has memory for
+   */
+  public Admission(long mostTasks, long nowMillis) {
+    long usual = Math.min(mostTasks, USUAL_MOST_TASKS);
+    queue = new TaskQueue(usual / FREE_PART + 1, nowMillis);
+    runs = new RunSize(usual / FREE_PART_IN_RUNS + 1);
+    workload = queue;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Must come before each batch and each question. */
+  public void note(Figures figures, long millis) {
+    nowMillis = millis;
+    workload = figures.inRuns ? runs : queue;
+    if (figures.inRuns) {
+      runs.note(figures.fired, millis);
+    } else {
+      queue.note(figures, millis);
+    }
+    if (millis - grantedMillis >= GRANT_MILLIS) {
+      granted = 0;
+    }
+    if (workload.isFilling()) {
+      calmMillis = millis + CALM_MILLIS;
+    }
+  }
+
+  public void runAdmitted() {
+    runs.runAdmitted(nowMillis);
+  }
+
+  /** A partition to which this one has chunks on their way will have no room for so long. */
+  public void hear(int excessMillis) {
+    queue.hear(excessMillis, nowMillis);
+  }
+
+  /** What this partition's senders should {@link #hear}. */
+  public int excessToTell() {
+    return workload.equals(queue) ? Math.clamp(queue.excessToTell(), 0, Integer.MAX_VALUE) : 0;
+  }
+
+  /** Whether a client should ask before it begins another write. */
+  public boolean isBehind() {
+    return nowMillis < calmMillis;
+  }
+
+  /** Answers a client at which so many triggers wait. */
+  public Reply.Room grant(long wanted) {
+    if (!isBehind()) {
+      return Reply.Room.AMPLE;
+    }
+    long triggers = Math.min(Math.max(1, wanted), workload.room() - granted);
+    if (triggers <= 0 && granted == 0 && nowMillis >= trickleMillis) {
+      triggers = 1;
+    }
+    if (triggers <= 0) {
+      calmMillis = nowMillis + CALM_MILLIS;
+      return new Reply.Room(0, retryMillis());
+    }
+    grantedMillis = granted == 0 ? nowMillis : grantedMillis;
+    granted += triggers;
+    return new Reply.Room(triggers, 0);
+  }
+
+  /** Whether even a write that has begun must wait with its triggers. */
+  public boolean refusesTriggers() {
+    return workload.excessMillis() > REFUSING_MILLIS && nowMillis < trickleMillis;
+  }
+
+  /** When there may be room again. */
+  public int retryMillis() {
+    long millis = Math.min(workload.excessMillis(), trickleMillis - nowMillis);
+    return Math.clamp(millis, LEAST_RETRY_MILLIS, MOST_RETRY_MILLIS);
+  }
+
+  /** Counts the triggers of a piece that is saved. */
+  public void add(int triggers) {
+    granted = Math.max(0, granted - triggers);
+    trickleMillis =
+        Math.max(trickleMillis, nowMillis + Math.min(triggers * TRICKLE_MILLIS, MOST_RETRY_MILLIS));
+    runs.add(workload.equals(runs) ? triggers : 0);
+  }
+}

@@ -1,0 +1,110 @@
+package blackboard.core.admission;
+
+/**
+ * The workload of a leader in runs: the triggers that wait for the next run, which gets as many as
+ * the last would have worked off in the target's time.
+ *
+ * <p>Only the time in which this partition fires tasks counts. While a run waits for something else,
+ * such as a new leader or a later tier, holding writes back would not shorten it.
+ */
+final class RunSize implements Workload {
+  private static final long TARGET_MILLIS = 1000;
+  private static final long MOST_TARGET_MILLIS = 64_000;
+
+  /** A partition that has fired nothing for so long is waiting, and not working. */
+  private static final long IDLE_MILLIS = 500;
+
+  /** Until a run has shown its pace, so many times the free triggers may wait. */
+  private static final int UNTRIED_TIMES = 4;
+
+  /** A run with a smaller part of the free triggers says nothing about large ones. */
+  private static final int TELLING_PART = 64;
+
+  private record Run(long triggers, long millis) {
+    long doneIn(long otherMillis) {
+      return triggers * otherMillis / Math.max(1, millis);
+    }
+
+    /** Whether it did much less in a second, and had much less to do. */
+    boolean lostByShrinkingFrom(Run before) {
+      return 4 * triggers < 3 * before.triggers && 5 * triggers < 4 * before.doneIn(millis);
+    }
+  }
+
+  private final long freeTriggers;
+  private long targetMillis = TARGET_MILLIS;
+  private long allowed;
+  private long waiting;
+
+  private Run last = new Run(0, 0);
+  private long running;
+  private boolean wasLimited;
+  private long workedMillis;
+  private long fired;
+  private long firedMillis = -IDLE_MILLIS;
+  private long nowMillis;
+
+  /**
+   * @param freeTriggers so many may wait however slow they are
+   */
+  RunSize(long freeTriggers) {
+    this.freeTriggers = freeTriggers;
+    allowed = UNTRIED_TIMES * freeTriggers;
+  }
+
+  void note(long firedInAll, long millis) {
+    nowMillis = millis;
+    if (firedInAll != fired) {
+      workedMillis += Math.min(millis - firedMillis, IDLE_MILLIS);
+      fired = firedInAll;
+      firedMillis = millis;
+    }
+  }
+
+  void add(long triggers) {
+    waiting += triggers;
+  }
+
+  void runAdmitted(long millis) {
+    boolean limited = waiting >= allowed;
+    if (running > freeTriggers / TELLING_PART) {
+      learnFrom(new Run(running, workedMillis));
+    }
+    running = waiting;
+    wasLimited = limited;
+    waiting = 0;
+    workedMillis = 0;
+    firedMillis = millis;
+  }
+
+  /** Where runs fold their work, a smaller one takes nearly as long, and a limit only loses. */
+  private void learnFrom(Run run) {
+    if (run.millis < TARGET_MILLIS / 2) {
+      targetMillis = TARGET_MILLIS;
+    } else if (wasLimited && run.lostByShrinkingFrom(last)) {
+      targetMillis = Math.clamp(2 * run.millis, targetMillis, MOST_TARGET_MILLIS);
+    }
+    last = run;
+    allowed = Math.max(freeTriggers, run.doneIn(targetMillis));
+  }
+
+  private boolean isWorking() {
+    return nowMillis - firedMillis < IDLE_MILLIS;
+  }
+
+  @Override
+  public long room() {
+    return isWorking() ? Math.max(0, allowed - waiting) : allowed;
+  }
+
+  @Override
+  public boolean isFilling() {
+    return isWorking() && waiting > allowed / 2;
+  }
+
+  /** The next run makes room at a stroke, and may begin at any moment. */
+  @Override
+  public long excessMillis() {
+    return 0;
+  }
+}

@@ -1,0 +1,13 @@
+package blackboard.core.admission;
+
+/** The work that waits at one leader, weighed by how fast that leader has lately done such work. */
+sealed interface Workload permits TaskQueue, RunSize {
+  /** How many more triggers would wait no longer than they should. */
+  long room();
+
+  /** Whether so much of the room is used that clients should ask before they write. */
+  boolean isFilling();
+
+  /** For how long there will probably be no room. */
+  long excessMillis();
+}
