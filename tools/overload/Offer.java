@@ -80,9 +80,9 @@ public class Offer {
 
   /** The best rate of batches that each wait for the last to finish. It also warms the nodes up. */
   long measureCapacity() {
-    int batch = 100_000;
+    int batch = 300_000;
     double best = 0;
-    for (double end = now() + 25; now() < end; ) {
+    for (double end = now() + 30; now() < end; ) {
       double began = now();
       heavy.write(jobs(batch));
       if (heavy.await(Duration.ofMinutes(1)).finished()) {

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.wire.codec.Codec;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
@@ -32,6 +33,9 @@ import java.util.zip.CRC32C;
  * It also loses, delays and repeats the messages between groups, across changes of leader.
  */
 final class Auditor {
+  static final String ROOM_ASKED = "client: asked a leader that was behind for room";
+  private static final int ASKS_ROOM = Codec.casesOf(Request.class).indexOf(Request.AskRoom.class);
+
   static final String TREE_POSTS = "posts: phases and reports";
   static final String CHANNEL_POSTS = "posts: on channels";
 
@@ -245,6 +249,9 @@ final class Auditor {
     @Override
     public void call(Caller caller, byte[] body) {
       node.step();
+      if (machine instanceof Partition && body.length > 0 && body[0] == ASKS_ROOM) {
+        world.coverage().count(ROOM_ASKED);
+      }
       machine.call(caller, body);
     }
 

@@ -22,6 +22,7 @@ class CampaignTest {
     assertThat(
             List.of(
                 "channels: message repeated",
+                Auditor.ROOM_ASKED,
                 "client: finishes seen under load",
                 "client: tuple UNKNOWN",
                 "control: a drained node left",

@@ -24,8 +24,8 @@ public final class Admission {
   private static final int LEAST_RETRY_MILLIS = 20;
   private static final int MOST_RETRY_MILLIS = 5000;
 
-  /** Rules may keep up a backlog for good, so one trigger passes this often whatever the delay. */
-  private static final long TRICKLE_MILLIS = 4;
+  /** Rules may keep up a backlog for good, so one trigger always passes for so many tasks. */
+  private static final long TASKS_PER_TRICKLE = 1000;
 
   /** The parts of the most tasks that may wait however slow they are. */
   private static final int FREE_PART = 16;
@@ -39,6 +39,8 @@ public final class Admission {
    * What a leader has done, and has yet to do.
    *
    * @param fired the tasks so far
+   * @param ready those that wait only for a processor. Others may wait for a partition that is down.
+   * @param kept all that wait, and as many as would fill the chunks that do
    * @param acceptedBytes the chunks so far
    * @param arrivalBytes the chunks that wait
    * @param spanMillis how long chunks wait on purpose, to share a batch
@@ -46,16 +48,20 @@ public final class Admission {
   public record Figures(
       boolean inRuns,
       long fired,
-      long backlog,
+      long ready,
+      long kept,
       long acceptedBytes,
       long arrivalBytes,
       int spanMillis) {}
 
+  private final long mostTasks;
+  private final Throughput tasks;
   private final TaskQueue queue;
   private final RunSize runs;
   private Workload workload;
 
   private long nowMillis;
+  private long spareTasks = Long.MAX_VALUE;
   private long granted;
   private long grantedMillis;
   private long calmMillis;
@@ -66,36 +72,43 @@ public final class Admission {
    */
   public Admission(long mostTasks, long nowMillis) {
     long usual = Math.min(mostTasks, USUAL_MOST_TASKS);
-    queue = new TaskQueue(usual / FREE_PART + 1, nowMillis);
+    this.mostTasks = mostTasks;
+    tasks = new Throughput(nowMillis);
+    queue = new TaskQueue(usual / FREE_PART + 1, tasks, nowMillis);
     runs = new RunSize(usual / FREE_PART_IN_RUNS + 1);
     workload = queue;
     this.nowMillis = nowMillis;
   }
 
   /** Must come before each batch and each question. */
-  public void note(Figures figures, long millis) {
+  public void advanceTo(long millis) {
     nowMillis = millis;
-    workload = figures.inRuns ? runs : queue;
-    if (figures.inRuns) {
-      runs.note(figures.fired, millis);
-    } else {
-      queue.note(figures, millis);
-    }
+    queue.advanceTo(millis);
+    runs.advanceTo(millis);
     if (millis - grantedMillis >= GRANT_MILLIS) {
       granted = 0;
     }
-    if (workload.isFilling()) {
+    if (workload.isFilling() || spareTasks < mostTasks / 4) {
       calmMillis = millis + CALM_MILLIS;
     }
   }
 
+  /** Hears what a batch has left undone. What one batch can finish is no queue, however it waits. */
+  public void note(Figures figures) {
+    tasks.note(figures.fired, nowMillis);
+    spareTasks = figures.inRuns ? Long.MAX_VALUE : mostTasks - figures.kept;
+    workload = figures.inRuns ? runs : queue;
+    workload.note(figures);
+    advanceTo(nowMillis);
+  }
+
   public void runAdmitted() {
-    runs.runAdmitted(nowMillis);
+    runs.runAdmitted();
   }
 
   /** A partition to which this one has chunks on their way will have no room for so long. */
   public void hear(int excessMillis) {
-    queue.hear(excessMillis, nowMillis);
+    queue.hear(excessMillis);
   }
 
   /** What this partition's senders should {@link #hear}. */
@@ -113,8 +126,8 @@ public final class Admission {
     if (!isBehind()) {
       return Reply.Room.AMPLE;
     }
-    long triggers = Math.min(Math.max(1, wanted), workload.room() - granted);
-    if (triggers <= 0 && granted == 0 && nowMillis >= trickleMillis) {
+    long triggers = Math.min(Math.max(1, wanted), Math.min(workload.room(), spareTasks) - granted);
+    if (triggers <= 0 && granted == 0 && spareTasks >= 0 && nowMillis >= trickleMillis) {
       triggers = 1;
     }
     if (triggers <= 0) {
@@ -128,7 +141,7 @@ public final class Admission {
 
   /** Whether even a write that has begun must wait with its triggers. */
   public boolean refusesTriggers() {
-    return workload.excessMillis() > REFUSING_MILLIS && nowMillis < trickleMillis;
+    return spareTasks < 0 || (workload.excessMillis() > REFUSING_MILLIS && nowMillis < trickleMillis);
   }
 
   /** When there may be room again. */
@@ -140,8 +153,9 @@ public final class Admission {
   /** Counts the triggers of a piece that is saved. */
   public void add(int triggers) {
     granted = Math.max(0, granted - triggers);
-    trickleMillis =
-        Math.max(trickleMillis, nowMillis + Math.min(triggers * TRICKLE_MILLIS, MOST_RETRY_MILLIS));
+    spareTasks -= triggers;
+    long debtMillis = Math.min(tasks.millisFor(triggers * TASKS_PER_TRICKLE), MOST_RETRY_MILLIS);
+    trickleMillis = Math.max(trickleMillis, nowMillis + debtMillis);
     runs.add(workload.equals(runs) ? triggers : 0);
   }
 }

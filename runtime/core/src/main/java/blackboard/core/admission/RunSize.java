@@ -52,12 +52,20 @@ final class RunSize implements Workload {
     allowed = UNTRIED_TIMES * freeTriggers;
   }
 
-  void note(long firedInAll, long millis) {
+  @Override
+  public void advanceTo(long millis) {
     nowMillis = millis;
-    if (firedInAll != fired) {
-      workedMillis += Math.min(millis - firedMillis, IDLE_MILLIS);
-      fired = firedInAll;
-      firedMillis = millis;
+  }
+
+  @Override
+  public void note(Admission.Figures figures) {
+    if (figures.fired() != fired) {
+      workedMillis += Math.min(nowMillis - firedMillis, IDLE_MILLIS);
+      fired = figures.fired();
+      firedMillis = nowMillis;
+    }
+    if (last.triggers == 0 && isTelling() && workedMillis > targetMillis) {
+      allowed = Math.clamp(new Run(running, workedMillis).doneIn(targetMillis), freeTriggers, allowed);
     }
   }
 
@@ -65,16 +73,16 @@ final class RunSize implements Workload {
     waiting += triggers;
   }
 
-  void runAdmitted(long millis) {
+  void runAdmitted() {
     boolean limited = waiting >= allowed;
-    if (running > freeTriggers / TELLING_PART) {
+    if (isTelling()) {
       learnFrom(new Run(running, workedMillis));
     }
     running = waiting;
     wasLimited = limited;
     waiting = 0;
     workedMillis = 0;
-    firedMillis = millis;
+    firedMillis = nowMillis;
   }
 
   /** Where runs fold their work, a smaller one takes nearly as long, and a limit only loses. */
@@ -86,6 +94,10 @@ final class RunSize implements Workload {
     }
     last = run;
     allowed = Math.max(freeTriggers, run.doneIn(targetMillis));
+  }
+
+  private boolean isTelling() {
+    return running > freeTriggers / TELLING_PART;
   }
 
   private boolean isWorking() {

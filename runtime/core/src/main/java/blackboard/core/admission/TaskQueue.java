@@ -29,17 +29,21 @@ final class TaskQueue implements Workload {
   /**
    * @param freeTasks so many may wait however slow they are
    */
-  TaskQueue(long freeTasks, long nowMillis) {
+  TaskQueue(long freeTasks, Throughput tasks, long nowMillis) {
     this.freeTasks = freeTasks;
-    tasks = new Throughput(nowMillis);
+    this.tasks = tasks;
     intake = new Throughput(nowMillis);
   }
 
-  void note(Admission.Figures figures, long millis) {
+  @Override
+  public void advanceTo(long millis) {
     nowMillis = millis;
-    tasks.note(figures.fired(), millis);
-    intake.note(figures.acceptedBytes(), millis);
-    backlog = figures.backlog();
+  }
+
+  @Override
+  public void note(Admission.Figures figures) {
+    intake.note(figures.acceptedBytes(), nowMillis);
+    backlog = figures.ready();
     delayMillis =
         tasks.millisFor(backlog - freeTasks)
             + intake.millisFor(figures.arrivalBytes() - freeTasks * PARCEL_BYTES);
@@ -47,10 +51,10 @@ final class TaskQueue implements Workload {
   }
 
   /** A partition to which this one has chunks on their way is behind. */
-  void hear(long excessMillis, long millis) {
-    if (millis >= heardUntilMillis || excessMillis >= heardExcessMillis) {
+  void hear(long excessMillis) {
+    if (nowMillis >= heardUntilMillis || excessMillis >= heardExcessMillis) {
       heardExcessMillis = excessMillis;
-      heardUntilMillis = millis + Math.min(excessMillis, HEARSAY_MILLIS);
+      heardUntilMillis = nowMillis + Math.min(excessMillis, HEARSAY_MILLIS);
     }
   }
 

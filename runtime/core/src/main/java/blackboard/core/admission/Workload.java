@@ -2,6 +2,10 @@ package blackboard.core.admission;
 
 /** The work that waits at one leader, weighed by how fast that leader has lately done such work. */
 sealed interface Workload permits TaskQueue, RunSize {
+  void advanceTo(long millis);
+
+  void note(Admission.Figures figures);
+
   /** How many more triggers would wait no longer than they should. */
   long room();
 

@@ -593,6 +593,10 @@ public final class Engine {
         Math.min(reservations.nextBatchMillis(), dozers.nextBatchMillis()));
   }
 
+  public long readyCount() {
+    return agenda.readyCount();
+  }
+
   public long backlog() {
     return agenda.readyCount()
         + throttle.heldCount()

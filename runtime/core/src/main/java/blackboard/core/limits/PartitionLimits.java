@@ -51,7 +51,7 @@ public record PartitionLimits(long queueBytes) {
     return Math.min(16, queueBytes >> 14);
   }
 
-  /** Past this many waiting tasks, a leader takes in no more than it must. */
+  /** Past this many waiting tasks, a leader takes no trigger from a client, however fast it is. */
   public long backlogTasks() {
     return queueBytes / TASK_BYTES;
   }

@@ -54,7 +54,7 @@ final class CallDispatcher {
           outgoing.answer(caller, report.inspection().stats(parts.term, busyNanos.getAsLong()));
       case Request.AskRoom(long triggers) -> {
         // It is only advice, so it need not wait for a commit.
-        parts.weighWork();
+        parts.intake.advanceTo(parts.context.clockMillis);
         caller.answer(Outgoing.REPLIES.encode(parts.intake.grant(triggers)));
       }
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));

@@ -214,7 +214,7 @@ final class Leader {
   private long runBatch(Optional<Loaded> loaded, long startNanos) {
     context.raiseLevel(surroundings.level());
     calls.beginBatch();
-    parts.weighWork();
+    parts.intake.advanceTo(context.clockMillis);
     // No version may lack a merge whose arrival it has.
     boolean owesMerges = OwedMerges.anyIn(context.store);
     boolean awaitsEngine = owesMerges ? parts.currentEngine() == null : runNeedsEngine();
@@ -237,6 +237,7 @@ final class Leader {
     if (engine != null) {
       reviewTiers(engine, loaded);
       work(engine, entered, startNanos);
+      parts.weighWork(engine);
       if (engine.owesMerges()) {
         entryIsOpen = false;
         var _ = senders.endBatch();

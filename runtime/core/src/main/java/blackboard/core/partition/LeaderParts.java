@@ -89,7 +89,7 @@ final class LeaderParts {
     receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
     intake = new Admission(surroundings.limits().backlogTasks(), context.clockMillis);
-    var overload = new TriggerLimit(context, intake, this::isBacklogged);
+    var overload = new TriggerLimit(context, intake);
     calls = new Calls(context, term, ledger, outgoing, senders, surroundings, overload, inspection);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
@@ -193,26 +193,19 @@ final class LeaderParts {
   }
 
   /** Tells the admission of writes how things stand, and this partition's senders. */
-  void weighWork() {
-    if (engine == null) {
-      return;
-    }
+  void weighWork(Engine current) {
     intake.note(
         new Admission.Figures(
             isInRuns(),
-            engine.firedInAll(),
-            engine.backlog(),
+            current.firedInAll(),
+            current.readyCount(),
+            backlog(),
             receivers.acceptedBytes(),
             receivers.arrivalBytes(),
-            pace.spanMillis()),
-        context.clockMillis);
+            pace.spanMillis()));
     if (context.level().has(FormatChange.ADMISSION_BY_DELAY)) {
       outgoing.tellExcess(intake.excessToTell());
     }
-  }
-
-  private boolean isBacklogged() {
-    return backlog() > surroundings.limits().backlogTasks();
   }
 
   /** {@link #nextTimerMillis} by {@link Surroundings#nanos}, in milliseconds and rounded up. */

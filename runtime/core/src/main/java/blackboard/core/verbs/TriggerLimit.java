@@ -5,18 +5,11 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
 import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
-import java.util.function.BooleanSupplier;
 
 /**
  * What writes ask of a leader's {@link Admission}, and what their replies say of it.
- *
- * @param lacksMemory whether as many tasks wait as a partition may keep, however fast they run
  */
-public record TriggerLimit(Context context, Admission admission, BooleanSupplier lacksMemory) {
-  boolean isReached() {
-    return admission.refusesTriggers() || lacksMemory.getAsBoolean();
-  }
-
+public record TriggerLimit(Context context, Admission admission) {
   /** Adds the time to retry. */
   Refusal refusal(Refusal busy) {
     return mayAdvise()

@@ -27,7 +27,7 @@ record WriteVerbs(
     int triggers = engine.schema().countTriggers(write.tuples());
     if (engine.schema().inRuns()
         ? !inbox.hasRoomForWrites(engine)
-        : triggers > 0 && limit.isReached()) {
+        : triggers > 0 && limit.admission().refusesTriggers()) {
       throw limit.refusal(editor.busy());
     }
     List<Parcel> parcels = ownParcels(engine, write.tuples());

@@ -1,0 +1,123 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Saved;
+import blackboard.client.transport.Futures;
+import blackboard.wire.FormatLevel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writers that outrun a space whose tasks hop between its partitions. */
+class BurstsTest {
+  private static final int JOBS = 250;
+  private static final int HOPS = 40;
+  private static final int KEYS = 101;
+
+  record Job(long key, int hops) {}
+
+  record Count(long key, long value) {}
+
+  record Hopping(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var keys = rules.hashed(Long.class);
+      var jobs = rules.bag(Job.class, keys, Job::key);
+      rules
+          .rule("hop", jobs)
+          .with(rules.table(Count.class, keys, Count::key).slot())
+          .fire((job, count, out) -> {
+            count.set(new Count(job.key, count.orElse(new Count(0, 0)).value + 1));
+            if (job.hops > 1) out.emit(jobs, new Job((job.key * 31 + 7) % KEYS, job.hops - 1));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false"})
+  void aBurstIsSavedOrRefusedInWholeWritesAndEndsSoonAfterItself(boolean inRuns, boolean keyed) {
+    Script script = slow(FormatLevel.NEWEST, inRuns);
+    List<CompletableFuture<Saved>> writes = offer(script, JOBS, 200, keyed);
+    long burstEnd = script.world.timeline().nanos();
+    script.await(Futures.ended(writes));
+    script.finish();
+    System.out.println("TAIL " + (script.world.timeline().nanos() - burstEnd) / MILLIS + " saved " + saved(writes) + " " + failures(writes).stream().map(it -> it.getClass().getSimpleName()).distinct().toList());
+
+    assertThat(script.world.timeline().nanos() - burstEnd).isLessThan(8 * SECONDS);
+    assertThat(failures(writes))
+        .hasSizeBetween(50, 190)
+        .allSatisfy(failure -> {
+          assertThat(failure).isInstanceOf(Refused.class);
+          assertThat(failure.reason()).isEqualTo(Reason.BUSY);
+          assertThat(failure.retryAfter()).isPositive();
+        });
+    assertThat(tasks(script)).isEqualTo(saved(writes) * JOBS * HOPS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aLoadThatItCanCarryIsNeverRefusedThoughANodeDies(boolean inRuns) {
+    Script script = slow(FormatLevel.NEWEST, inRuns);
+    List<CompletableFuture<Saved>> writes = offer(script, 2, 40, false);
+    script.leader(script.partition(1)).kill();
+    writes.addAll(offer(script, 2, 100, false));
+    script.await(Futures.all(writes));
+  }
+
+  /** The simulator fails it if a new form is written. */
+  @Test
+  void beforeTheUpgradeIsFinalizedNothingIsSaidOfABurst() {
+    Script script = slow(FormatLevel.FLOOR, false);
+    script.await(Futures.ended(offer(script, JOBS, 60, false)));
+    script.finish();
+  }
+
+  private static Script slow(FormatLevel level, boolean inRuns) {
+    Script script = Script.atLevel(level, 4, new Hopping(inRuns), 1 << 30);
+    script.cluster.nodes().forEach(node -> node.slowDownWorkers(10));
+    return script;
+  }
+
+  /** Twenty writes a second, of which none waits for another. */
+  private static List<CompletableFuture<Saved>> offer(
+      Script script, int jobs, int count, boolean keyed) {
+    AsyncSpace space = script.space.within(Duration.ofSeconds(8));
+    List<Job> batch = LongStream.range(0, jobs).mapToObj(it -> new Job(it % KEYS, HOPS)).toList();
+    var writes = new ArrayList<CompletableFuture<Saved>>();
+    for (int i = 0; i < count; i++) {
+      writes.add((keyed ? space.once("write " + i) : space).write(batch));
+      script.runFor(50 * MILLIS);
+    }
+    return writes;
+  }
+
+  private static long saved(List<CompletableFuture<Saved>> writes) {
+    return writes.size() - failures(writes).size();
+  }
+
+  private static List<BlackboardException> failures(List<CompletableFuture<Saved>> writes) {
+    return writes.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(it -> (BlackboardException) it.exceptionNow())
+        .toList();
+  }
+
+  private static long tasks(Script script) {
+    return script.readAll(Count.class).stream().mapToLong(Count::value).sum();
+  }
+}
