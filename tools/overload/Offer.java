@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ public class Offer {
     var offer = new Offer(args[0]);
     long measured = offer.measureCapacity();
     long capacity = Long.parseLong(args[1]) > 0 ? Long.parseLong(args[1]) : measured;
-    IO.println("Carried %,d jobs a second in batches; offers are times %,d.".formatted(measured, capacity));
+    IO.println("Carried %,d jobs a second in a closed loop; offers are times %,d.".formatted(measured, capacity));
     int rest = Integer.parseInt(args[4]);
     var phases = new ArrayList<>(List.of(offer.offer(0.5, capacity, rest)));
     for (String times : args[2].split(",")) {
@@ -78,17 +79,22 @@ public class Offer {
     System.exit(0);
   }
 
-  /** The best rate of batches that each wait for the last to finish. It also warms the nodes up. */
-  long measureCapacity() {
-    int batch = 300_000;
+  /** The best rate of a closed loop, in which a batch begins as another ends. It also warms up. */
+  long measureCapacity() throws InterruptedException {
+    int batch = 4000;
     double best = 0;
-    for (double end = now() + 30; now() < end; ) {
+    for (int width : new int[] {4, 8, 8, 16, 32}) {
+      var open = new Semaphore(width);
+      long jobs = 0;
       double began = now();
-      heavy.write(jobs(batch));
-      if (heavy.await(Duration.ofMinutes(1)).finished()) {
-        best = Math.max(best, batch / (now() - began));
+      for (; now() < began + 7; jobs += batch) {
+        open.acquire();
+        heavy.write(jobs(batch));
+        probe(heavy, TASKS_PER_JOB).seconds().whenComplete((_, _) -> open.release());
+        probe(quiet, 3);
       }
-      probe(quiet, 3);
+      heavy.await(Duration.ofMinutes(1));
+      best = Math.max(best, jobs / (now() - began));
     }
     return (long) best;
   }

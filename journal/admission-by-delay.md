@@ -1,0 +1,49 @@
+# Admission by delay
+
+## The problem
+
+Three nodes with 1 GB heaps on four cores ran jobs of 50 hops. After 15 s at five times their capacity, 0.6.0 saved no whole write in the next 55 s of a tenth of it.
+At ten times it did 0.4 million tasks a second, an eighth of its best, and a second space was refused as `full`.
+
+A leader refused triggers only by a count that followed the heap. It took 64 bytes of a chunk for one task, though they hold several, and ignored the 2 MB that each channel may hold.
+So the space took in minutes of work, and a stored backlog runs at a third of the speed. The partitions that were not jammed went on saving their pieces of each write, which flowed into those that were.
+
+## Options
+
+| Option | Built | Result |
+|---|---|---|
+| Each leader refuses pieces past 100 ms of work, counting the tuples that it has sent and not had acknowledged | As a trial | 4.2 million tasks a second at ten times, and recovery in about 5 s. But almost no write was whole. And unacknowledged tuples include the time of two commits, so on a slow disk or a long link the limit would shrink to its floor with idle cores. |
+| Partition 0 gathers delays and sends one rate down, as FoundationDB's ratekeeper does | No | A busy free-running space sends no reports, so it needs a new stream through the tree. Writes would depend on partition 0, which they do not now. One hot partition would slow writers who never reach it. And a rate needs a model of what a trigger costs, where a window does not. |
+| Send one piece first, and the others once it is saved | No | It needs no new message. But it checks one partition, and the pieces of many writes share a request of 512 KB, which is seconds of work. |
+| **Leaders say that they are behind; the client then asks for room, and holds the write whole** | Yes | Below. A calm space pays nothing: no message and no byte. |
+
+A jam reaches the partitions that feed it in a field of any message, halved at each hop so that it dies out in a cycle.
+
+Runs need another measure, since a run's length is not proportional to its writes where rules fold them. A leader counts only the time in which it fires tasks, so a run that waits for a new leader or a later tier holds nobody back.
+If a limited run was a quarter smaller and did a fifth less in a second, shrinking does not pay, and the target becomes twice that run's time.
+
+## Results
+
+FIGURES
+
+The main job is no slower. It ran at 160,000 updates and 40,000 lookups a second on 10 million edges and 32 cores, with a second at five times the updates and a killed node, three times each in turn. Nothing failed or was refused.
+
+| | Freshness p50 | Freshness p99 | Acknowledgement p99 | Nodes' cores |
+|---|---|---|---|---|
+| Before | 387, 393, 379 | 1,638, 1,155, 938 | 442, 440, 206 | 5.0, 5.4, 5.0 |
+| After | 350, 377, 369 | 836, 979, 1,032 | 225, 201, 206 | 4.3, 5.1, 4.8 |
+
+The ranges overlap, so this shows no gain either.
+
+## Wrong guesses
+
+- **All waiting tasks count.** Tasks that wait for a dead partition, or for memory, would then have closed live partitions at 4,096 tasks. Only ready ones count, which leaves contended rounds to the old count.
+- **Weigh the queue as a batch begins.** In the simulator, with slow workers, what had arrived since the last batch counted as delay although one batch finished it all. It is now weighed as the batch ends.
+- **Let 250 triggers a second through, whatever the delay.** That was twice the simulated cluster's capacity, and would be for any rule of 10 ms. The trickle now follows the tasks that fire.
+- **Capacity is what a large batch gets.** Batches of 100,000 or 300,000 jobs, each awaited, did 35,000 to 37,000 a second, half of what the admitted overload did. The benchmark measures a closed loop.
+
+## What it misses
+
+- Most refusals come within a few milliseconds, but some only after half the timeout. Jobs that were let in together end together, so room comes in waves, and a write that looked hopeful can miss one.
+- A write that sets out before the first leader has said that it is behind can still be saved in part, if its timeout is under 5 s.
+- The free 4,096 tasks are minutes of work if each takes 50 ms. They are there because a space is also used as a durable queue.
