@@ -142,7 +142,7 @@ public final class Exports {
 
   /** A deploy need not judge them, since each is checked when it is retried. */
   private void addParkedWrites(Optional<Position> after) {
-    long lastType = after.map(it -> it.key().low()).orElse(-1L);
+    long lastType = after.map(it -> it.key().low()).orElse(Long.MIN_VALUE);
     for (int type : new TreeSet<>(types)) {
       if (type >= lastType && next.isEmpty()) {
         long from = type == lastType ? after.orElseThrow().row() + 1 : 0;
