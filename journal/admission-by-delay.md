@@ -24,7 +24,8 @@ If a limited run was a quarter smaller and did a fifth less in a second, shrinki
 
 ## Results
 
-FIGURES
+In first runs with bursts of 15 to 20 s, the space saved 67,000 to 72,000 jobs a second in whole writes at offers of 70,000 to 350,000, and in runs 73,000 to 81,000. No write was saved in part,
+jobs took their usual time within 1.5 s of a burst's end, and the quiet space's p99 was 77 to 238 ms.
 
 The main job is no slower. It ran at 160,000 updates and 40,000 lookups a second on 10 million edges and 32 cores, with a second at five times the updates and a killed node, three times each in turn. Nothing failed or was refused.
 
