@@ -1,6 +1,7 @@
 package blackboard.client;
 
 import java.time.Duration;
+
 /** A call that did not succeed. Its kind says whether it may have changed anything. */
 public abstract sealed class BlackboardException extends RuntimeException {
   private final Reason reason;

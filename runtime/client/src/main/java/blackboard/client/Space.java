@@ -93,7 +93,8 @@ public final class Space {
         return client.awaitChange(write.get());
       } catch (Refused e) {
         if (e.reason() != Reason.BUSY || System.nanoTime() - deadlineNanos >= 0) throw e;
-        LockSupport.parkNanos(Math.min(e.retryAfter().toNanos(), deadlineNanos - System.nanoTime()));
+        LockSupport.parkNanos(
+            Math.min(e.retryAfter().toNanos(), deadlineNanos - System.nanoTime()));
       }
       while (client.pendingBytes.get() > client.settings.pendingBytes() / 2
           && System.nanoTime() - deadlineNanos < 0) {

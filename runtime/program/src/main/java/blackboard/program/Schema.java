@@ -1,9 +1,9 @@
 package blackboard.program;
 
-import blackboard.wire.space.Tuple;
-import java.util.BitSet;
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
+import blackboard.wire.space.Tuple;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import blackboard.wire.codec.Codec;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
@@ -9,6 +8,7 @@ import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
 import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

@@ -65,7 +65,9 @@ final class PieceSender {
                 ? change(piece, Request.Withdraw::new)
                 : failedFuture(failure))
         .thenCompose(reply ->
-            reply instanceof Reply.Saved(long version, var _) ? completedFuture(version) : move(piece));
+            reply instanceof Reply.Saved(long version, var _)
+                ? completedFuture(version)
+                : move(piece));
   }
 
   private CompletableFuture<Reply> change(

@@ -493,7 +493,8 @@ public final class Partitions {
   }
 
   private static Optional<Router.Setback> judge(Reply reply) {
-    if (!(reply instanceof Reply.Refused(Reply.Why why, String message, var _))) return Optional.empty();
+    if (!(reply instanceof Reply.Refused(Reply.Why why, String message, var _)))
+      return Optional.empty();
     return Optional.of(
         switch (why) {
           case INVALID -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE_EVER);

@@ -1,6 +1,5 @@
 package blackboard.client.transport;
 
-import java.time.Duration;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -15,6 +14,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.Timings;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

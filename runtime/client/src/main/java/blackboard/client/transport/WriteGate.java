@@ -1,9 +1,9 @@
 package blackboard.client.transport;
 
-import blackboard.client.BlackboardException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.space.Reply;
@@ -108,7 +108,8 @@ public final class WriteGate {
   private void giveUp(Write write) {
     if (write.admitted.isDone()) return;
     List<Line> itsLines = List.copyOf(write.triggers.keySet());
-    Line slowest = itsLines.stream().filter(it -> !it.hasRoom()).findAny().orElse(itsLines.getFirst());
+    Line slowest =
+        itsLines.stream().filter(it -> !it.hasRoom()).findAny().orElse(itsLines.getFirst());
     itsLines.forEach(line -> line.remove(write));
     write.admitted.completeExceptionally(slowest.refusal());
     advance(itsLines);

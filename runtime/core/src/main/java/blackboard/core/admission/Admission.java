@@ -7,9 +7,9 @@ import blackboard.wire.space.Reply;
  * since takes, completions and chunks finish work that has been let in.
  *
  * <p>A leader sees only a piece of each write, so refusing pieces leaves no write whole. Instead it
- * saves the piece and says that it is <i>behind</i>. That client then asks for room before it begins
- * another write. Pieces are refused only far past the target, which takes clients that have not
- * asked. journal/admission-by-delay.md has the reasons.
+ * saves the piece and says that it is <i>behind</i>. That client then asks for room before it
+ * begins another write. Pieces are refused only far past the target, which takes clients that have
+ * not asked. journal/admission-by-delay.md has the reasons.
  */
 public final class Admission {
   /** Pieces are refused once there will be no room for so long. */
@@ -39,7 +39,8 @@ public final class Admission {
    * What a leader has done, and has yet to do.
    *
    * @param fired the tasks so far
-   * @param ready those that wait only for a processor. Others may wait for a partition that is down.
+   * @param ready those that wait only for a processor. Others may wait for a partition that is
+   *     down.
    * @param kept all that wait, and as many as would fill the chunks that do
    * @param acceptedBytes the chunks so far
    * @param arrivalBytes the chunks that wait
@@ -93,7 +94,9 @@ public final class Admission {
     }
   }
 
-  /** Hears what a batch has left undone. What one batch can finish is no queue, however it waits. */
+  /**
+   * Hears what a batch has left undone. What one batch can finish is no queue, however it waits.
+   */
   public void note(Figures figures) {
     tasks.note(figures.fired, nowMillis);
     spareTasks = figures.inRuns ? Long.MAX_VALUE : mostTasks - figures.kept;
@@ -141,7 +144,8 @@ public final class Admission {
 
   /** Whether even a write that has begun must wait with its triggers. */
   public boolean refusesTriggers() {
-    return spareTasks < 0 || (workload.excessMillis() > REFUSING_MILLIS && nowMillis < trickleMillis);
+    return spareTasks < 0
+        || (workload.excessMillis() > REFUSING_MILLIS && nowMillis < trickleMillis);
   }
 
   /** When there may be room again. */

@@ -4,8 +4,8 @@ package blackboard.core.admission;
  * The workload of a leader in runs: the triggers that wait for the next run, which gets as many as
  * the last would have worked off in the target's time.
  *
- * <p>Only the time in which this partition fires tasks counts. While a run waits for something else,
- * such as a new leader or a later tier, holding writes back would not shorten it.
+ * <p>Only the time in which this partition fires tasks counts. While a run waits for something
+ * else, such as a new leader or a later tier, holding writes back would not shorten it.
  */
 final class RunSize implements Workload {
   private static final long TARGET_MILLIS = 1000;
@@ -65,7 +65,8 @@ final class RunSize implements Workload {
       firedMillis = nowMillis;
     }
     if (last.triggers == 0 && isTelling() && workedMillis > targetMillis) {
-      allowed = Math.clamp(new Run(running, workedMillis).doneIn(targetMillis), freeTriggers, allowed);
+      allowed =
+          Math.clamp(new Run(running, workedMillis).doneIn(targetMillis), freeTriggers, allowed);
     }
   }
 

@@ -172,7 +172,10 @@ public final class Outgoing implements OtherLeaders {
           new Group(space, addressed.partition),
           MAIL.encode(
               new Message.Mail(
-                  life, addressed.phase == null ? phase : addressed.phase, addressed.message, excessMillis)),
+                  life,
+                  addressed.phase == null ? phase : addressed.phase,
+                  addressed.message,
+                  excessMillis)),
           prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();

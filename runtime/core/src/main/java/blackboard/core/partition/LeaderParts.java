@@ -1,7 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.wire.FormatChange;
-import blackboard.core.verbs.TriggerLimit;
 import blackboard.core.admission.Admission;
 import blackboard.core.channel.ChannelPace;
 import blackboard.core.channel.Outgoing;
@@ -22,7 +20,9 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.TriggerLimit;
 import blackboard.program.Schema;
+import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;

@@ -6,9 +6,7 @@ import blackboard.core.engine.tuples.Context;
 import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
 
-/**
- * What writes ask of a leader's {@link Admission}, and what their replies say of it.
- */
+/** What writes ask of a leader's {@link Admission}, and what their replies say of it. */
 public record TriggerLimit(Context context, Admission admission) {
   /** Adds the time to retry. */
   Refusal refusal(Refusal busy) {

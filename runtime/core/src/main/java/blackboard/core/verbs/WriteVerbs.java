@@ -15,11 +15,7 @@ import java.util.stream.Stream;
 
 /** Writes tuples, and removes the rows of tables. */
 record WriteVerbs(
-    Context context,
-    Editor editor,
-    Inbox inbox,
-    Deliveries deliveries,
-    TriggerLimit limit) {
+    Context context, Editor editor, Inbox inbox, Deliveries deliveries, TriggerLimit limit) {
   Outcome write(Request.Write write, Turn turn) {
     editor.refuseIfHeld();
     Engine engine = turn.engine();

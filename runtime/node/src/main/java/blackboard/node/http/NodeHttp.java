@@ -295,12 +295,14 @@ public final class NodeHttp implements AutoCloseable {
       case Refused refused when refused.isLocal() ->
           HttpError.unavailable(
               "this node cannot serve it, so try another: " + refused.getMessage());
-      case Refused refused -> refusal(refused.reason(), refused.getMessage()).retryingAfter(refused.retryAfter());
+      case Refused refused ->
+          refusal(refused.reason(), refused.getMessage()).retryingAfter(refused.retryAfter());
       case Unknown unknown ->
           new HttpError(
-              unknown.reason() == Reason.BUSY ? 429 : 503,
-              "outcome_unknown",
-              unknown.getMessage() + "; it may or may not have happened" + adviceOn(unknown)).retryingAfter(unknown.retryAfter());
+                  unknown.reason() == Reason.BUSY ? 429 : 503,
+                  "outcome_unknown",
+                  unknown.getMessage() + "; it may or may not have happened" + adviceOn(unknown))
+              .retryingAfter(unknown.retryAfter());
       default -> null;
     };
   }
