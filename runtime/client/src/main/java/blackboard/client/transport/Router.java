@@ -71,6 +71,8 @@ public final class Router {
   }
 
   /**
+   * A refusal, and what to do about it.
+   *
    * @param retryMillis how long to {@link Remedy#WAIT} at least
    */
   public record Setback(Reason reason, String message, Remedy remedy, long retryMillis) {

@@ -68,9 +68,7 @@ public final class Admission {
   private long calmMillis;
   private long trickleMillis;
 
-  /**
-   * @param mostTasks how many tasks a partition has memory for
-   */
+  /** For a partition that has memory for so many tasks. */
   public Admission(long mostTasks, long nowMillis) {
     long usual = Math.min(mostTasks, USUAL_MOST_TASKS);
     this.mostTasks = mostTasks;

@@ -44,9 +44,7 @@ final class RunSize implements Workload {
   private long firedMillis = -IDLE_MILLIS;
   private long nowMillis;
 
-  /**
-   * @param freeTriggers so many may wait however slow they are
-   */
+  /** The free ones may wait however slow they are. */
   RunSize(long freeTriggers) {
     this.freeTriggers = freeTriggers;
     allowed = UNTRIED_TIMES * freeTriggers;

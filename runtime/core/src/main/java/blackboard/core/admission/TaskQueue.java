@@ -26,9 +26,7 @@ final class TaskQueue implements Workload {
   private long heardExcessMillis;
   private long heardUntilMillis;
 
-  /**
-   * @param freeTasks so many may wait however slow they are
-   */
+  /** The free ones may wait however slow they are. */
   TaskQueue(long freeTasks, Throughput tasks, long nowMillis) {
     this.freeTasks = freeTasks;
     this.tasks = tasks;

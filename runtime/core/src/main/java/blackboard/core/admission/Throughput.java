@@ -16,7 +16,7 @@ final class Throughput {
   void note(long count, long nowMillis) {
     long millis = nowMillis - sampledMillis;
     if (millis >= SAMPLE_MILLIS) {
-      double sample = Math.max(0.0, count - sampledCount) / millis;
+      double sample = (double) Math.max(0, count - sampledCount) / millis;
       double kept = MEMORY_MILLIS / (MEMORY_MILLIS + millis);
       perMilli = Math.max(sample, kept * perMilli + (1 - kept) * sample);
       sampledMillis = nowMillis;
