@@ -89,7 +89,7 @@ public class Offer {
       double began = now();
       for (; now() < began + 7; jobs += batch) {
         open.acquire();
-        heavy.write(jobs(batch));
+        heavy.async().write(jobs(batch));
         probe(heavy, TASKS_PER_JOB).seconds().whenComplete((_, _) -> open.release());
         probe(quiet, 3);
       }

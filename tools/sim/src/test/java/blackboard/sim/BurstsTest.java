@@ -62,7 +62,7 @@ class BurstsTest {
           assertThat(failure.reason()).isEqualTo(Reason.BUSY);
           assertThat(failure.retryAfter()).isPositive();
         });
-    assertThat(tasks(script)).isEqualTo(saved(writes) * JOBS * HOPS);
+    assertThat(tasks(script)).isEqualTo((long) saved(writes) * JOBS * HOPS);
   }
 
   @ParameterizedTest
@@ -102,7 +102,7 @@ class BurstsTest {
     return writes;
   }
 
-  private static long saved(List<CompletableFuture<Saved>> writes) {
+  private static int saved(List<CompletableFuture<Saved>> writes) {
     return writes.size() - failures(writes).size();
   }
 
