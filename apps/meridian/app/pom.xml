@@ -17,6 +17,7 @@
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-compress</artifactId><version>1.28.0</version></dependency>
     <dependency><groupId>org.openstreetmap.pbf</groupId><artifactId>osmpbf</artifactId><version>1.6.1</version></dependency>
     <dependency><groupId>org.locationtech.jts</groupId><artifactId>jts-core</artifactId><version>1.20.0</version></dependency>
+    <dependency><groupId>org.opentripplanner</groupId><artifactId>gtfs-realtime-protobuf</artifactId><version>2.7.0</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-node</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-sim</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><scope>test</scope></dependency>

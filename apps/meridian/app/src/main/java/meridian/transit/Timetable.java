@@ -1,0 +1,42 @@
+package meridian.transit;
+
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.rules.transit.Entry;
+
+/** One feed's plan. */
+public record Timetable(
+    String name,
+    ZoneId zone,
+    List<Entry.Stop> stops,
+    List<Entry.Route> routes,
+    List<Entry.Calendar> calendars,
+    List<Entry.Pattern> patterns,
+    List<Entry.Timing> timings,
+    List<Entry.Trip> trips,
+    List<Entry.Transfer> transfers) {
+
+  public static Timetable of(String name, ZoneId zone, List<Entry> entries) {
+    return new Timetable(
+        name,
+        zone,
+        only(Entry.Stop.class, entries),
+        only(Entry.Route.class, entries),
+        only(Entry.Calendar.class, entries),
+        only(Entry.Pattern.class, entries),
+        only(Entry.Timing.class, entries),
+        only(Entry.Trip.class, entries),
+        only(Entry.Transfer.class, entries));
+  }
+
+  private static <T> List<T> only(Class<T> kind, List<Entry> entries) {
+    return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  public List<Entry> entries() {
+    return Stream.of(stops, routes, calendars, patterns, timings, trips, transfers)
+        .<Entry>flatMap(List::stream)
+        .toList();
+  }
+}

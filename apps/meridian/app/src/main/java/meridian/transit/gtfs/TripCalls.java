@@ -1,0 +1,145 @@
+package meridian.transit.gtfs;
+
+import static meridian.rules.transit.Entry.NONE;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.Arrays;
+import java.util.List;
+import meridian.graph.Earth;
+import meridian.graph.Numbers;
+import meridian.rules.transit.Entry;
+import meridian.transit.ServiceDays;
+
+/** One trip's lines of stop_times.txt, which may come in any order, and may leave times blank. */
+final class TripCalls {
+  static final String FILE = "stop_times.txt";
+
+  private static final int SEQUENCE = 0;
+  private static final int STOP = 1;
+  private static final int ARRIVAL = 2;
+  private static final int DEPARTURE = 3;
+  private static final int DOORS = 4;
+  private static final int DISTANCE = 5;
+  private static final int LINE = 6;
+  private static final int WIDTH = 7;
+  private static final int NOT_AVAILABLE = 1;
+
+  /** A country has tens of millions of calls, so they are not objects. */
+  private final IntArrayList values = new IntArrayList();
+
+  private int[] order = {};
+
+  void add(Row row, int stop) {
+    int arrival = row.timeOrNone("arrival_time");
+    int departure = row.timeOrNone("departure_time");
+    int doors =
+        (row.numberOr(0, "pickup_type", 3) == NOT_AVAILABLE ? 0 : Entry.Pattern.BOARD)
+            | (row.numberOr(0, "drop_off_type", 3) == NOT_AVAILABLE ? 0 : Entry.Pattern.ALIGHT);
+    String distance = row.text("shape_dist_traveled");
+    values.add(
+        row.number("stop_sequence", 0, Integer.MAX_VALUE),
+        stop,
+        arrival == NONE ? departure : arrival,
+        departure == NONE ? arrival : departure,
+        doors,
+        Float.floatToIntBits(
+            distance.isEmpty()
+                ? Float.NaN
+                : (float)
+                    Numbers.decimal(
+                        distance, "shape_dist_traveled", -Integer.MAX_VALUE, Integer.MAX_VALUE)),
+        (int) row.line());
+  }
+
+  int size() {
+    return values.size() / WIDTH;
+  }
+
+  private int get(int call, int field) {
+    return values.get(order[call] * WIDTH + field);
+  }
+
+  /** Puts the calls in order. It comes before {@link #times}. */
+  Entry.Pattern pattern(FeedFiles files) {
+    order =
+        IndirectSort.mergesort(
+            0, size(), (a, b) -> Integer.compare(values.get(a * WIDTH), values.get(b * WIDTH)));
+    var pattern = new Entry.Pattern(new int[size()], new int[size()], new byte[size()]);
+    for (int call = 0; call < size(); call++) {
+      pattern.stops()[call] = get(call, STOP);
+      pattern.sequences()[call] = get(call, SEQUENCE);
+      pattern.doors()[call] = (byte) get(call, DOORS);
+      if (call > 0 && get(call, SEQUENCE) == get(call - 1, SEQUENCE)) {
+        throw files.bad(
+            FILE,
+            get(call, LINE),
+            "its trip has this stop_sequence on line %d too".formatted(get(call - 1, LINE)));
+      }
+    }
+    return pattern;
+  }
+
+  /** Each call's arrival and departure, in seconds of the service day. */
+  int[] times(FeedFiles files, List<Entry.Stop> stops) {
+    int[] times = new int[2 * size()];
+    int timed = 0;
+    for (int call = 0; call < size(); call++) {
+      if (get(call, ARRIVAL) == NONE) {
+        if (call > 0 && call < size() - 1) continue;
+        throw files.bad(FILE, get(call, LINE), "a trip's first and last stops need times");
+      }
+      times[2 * call] = notBefore(call == 0 ? 0 : times[2 * timed + 1], call, ARRIVAL, files);
+      times[2 * call + 1] = notBefore(times[2 * call], call, DEPARTURE, files);
+      if (call > timed + 1) interpolate(times, timed, call, stops);
+      timed = call;
+    }
+    return times;
+  }
+
+  private int notBefore(int earlier, int call, int field, FeedFiles files) {
+    int time = get(call, field);
+    if (time >= earlier) return time;
+    int nextDay = time + ServiceDays.DAY_SECONDS;
+    if (nextDay >= earlier && nextDay - earlier < ServiceDays.DAY_SECONDS / 4) {
+      files.remark(FILE, get(call, LINE), "a trip's clock starts again at midnight, so 24 hours are added");
+      return nextDay;
+    }
+    throw files.bad(
+        FILE,
+        get(call, LINE),
+        field == ARRIVAL
+            ? "the trip arrives here before it has left the stop before"
+            : "departure_time is before arrival_time");
+  }
+
+  /** The vehicle keeps one speed between two calls that have times. */
+  private void interpolate(int[] times, int first, int last, List<Entry.Stop> stops) {
+    double[] along = new double[last - first + 1];
+    Arrays.setAll(along, i -> Float.intBitsToFloat(get(first + i, DISTANCE)));
+    if (!rises(along)) {
+      along[0] = 0;
+      for (int i = 1; i < along.length; i++) {
+        Entry.Stop from = stops.get(get(first + i - 1, STOP));
+        Entry.Stop to = stops.get(get(first + i, STOP));
+        along[i] =
+            along[i - 1]
+                + Earth.metres(from.longitude(), from.latitude(), to.longitude(), to.latitude());
+      }
+    }
+    if (!rises(along)) Arrays.setAll(along, i -> i);
+    int left = times[2 * first + 1];
+    double pace = (times[2 * last] - left) / (along[along.length - 1] - along[0]);
+    for (int call = first + 1; call < last; call++) {
+      int time = left + (int) Math.round((along[call - first] - along[0]) * pace);
+      Arrays.fill(times, 2 * call, 2 * call + 2, time);
+    }
+  }
+
+  private static boolean rises(double[] distances) {
+    for (int i = 1; i < distances.length; i++) {
+      if (!(distances[i] >= distances[i - 1])) return false;
+    }
+    return distances[distances.length - 1] > distances[0];
+  }
+}

@@ -1,0 +1,63 @@
+package meridian.transit.network;
+
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import meridian.rules.transit.Entry;
+import meridian.transit.Timetable;
+
+/** Some timetables as one whole, as they are planned. Any thread may read it. */
+public final class Network {
+  public final List<Part> parts = new ArrayList<>();
+  public final Stops stops;
+  public final Berths berths;
+  public final Links links;
+  final List<Schedule> schedules = new ArrayList<>();
+  final Visits visits;
+
+  public Network(List<Timetable> timetables) {
+    int firstStop = 0;
+    for (Timetable timetable : timetables) {
+      parts.add(new Part(timetable, firstStop));
+      firstStop += timetable.stops().size();
+    }
+    stops = new Stops(parts);
+    berths = new Berths(parts, stops);
+    links = new Links(stops, berths);
+    parts.forEach(this::addCourses);
+    visits = new Visits(schedules, 0);
+  }
+
+  private record Draft(int number, List<Run> runs) {}
+
+  private void addCourses(Part part) {
+    Timetable timetable = part.timetable;
+    Map<IntBuffer, Draft> drafts = new LinkedHashMap<>();
+    for (int number = 0; number < timetable.trips().size(); number++) {
+      Entry.Trip trip = timetable.trips().get(number);
+      Entry.Pattern pattern = timetable.patterns().get(trip.pattern());
+      int[] calls = new int[pattern.stops().length];
+      for (int call = 0; call < calls.length; call++) {
+        calls[call] = berths.of(part.firstStop + pattern.stops()[call], trip.route(), number);
+      }
+      Draft draft =
+          drafts.computeIfAbsent(
+              IntBuffer.wrap(calls),
+              _ -> new Draft(schedules.size() + drafts.size(), new ArrayList<>()));
+      part.courses[number] = draft.number();
+      int[] times = timetable.timings().get(trip.timing()).times();
+      for (int start : trip.starts()) {
+        draft.runs().add(new Run(trip, start, times, pattern.doors(), false, null));
+      }
+    }
+    drafts.forEach((calls, draft) -> {
+      draft.runs().sort(Comparator.comparingInt(Run::start));
+      schedules.add(
+          Schedule.planned(
+              new Course(part, calls.array(), draft.runs().toArray(Run[]::new))));
+    });
+  }
+}

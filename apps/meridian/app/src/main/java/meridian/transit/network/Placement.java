@@ -1,0 +1,21 @@
+package meridian.transit.network;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a report means in one network.
+ *
+ * @param order among several with one subject, the highest counts
+ * @param run null if it is cancelled
+ * @param detour the run's own course, unless it keeps to a planned one
+ */
+record Placement(long order, Subject subject, int day, @Nullable Run run, @Nullable Course detour) {
+  /** The run that a report is about. */
+  sealed interface Subject {}
+
+  /** One of a course's planned runs, on a day. */
+  record Planned(int course, int run, int day) implements Subject {}
+
+  /** One that no timetable has, by what its feed calls it. */
+  record Unplanned(String feed, String trip, int day, int start) implements Subject {}
+}

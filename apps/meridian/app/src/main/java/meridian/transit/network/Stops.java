@@ -1,0 +1,110 @@
+package meridian.transit.network;
+
+import static meridian.rules.transit.Entry.NONE;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import meridian.graph.BadInputException;
+import meridian.graph.Earth;
+import meridian.graph.Numbers;
+import meridian.rules.transit.Entry;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.index.strtree.STRtree;
+
+/** The stops and stations of all timetables, under one numbering. */
+public final class Stops {
+  private final List<Part> parts;
+  private final List<Entry.Stop> all = new ArrayList<>();
+  private final List<Part> owners = new ArrayList<>();
+  private final Map<Integer, List<Integer>> platforms = new HashMap<>();
+  private final STRtree positions = new STRtree();
+
+  Stops(List<Part> parts) {
+    this.parts = parts;
+    for (Part part : parts) {
+      for (Entry.Stop stop : part.timetable.stops()) {
+        int number = all.size();
+        all.add(stop);
+        owners.add(part);
+        if (stop.station() != NONE) {
+          platforms.computeIfAbsent(station(number), _ -> new ArrayList<>()).add(number);
+        }
+        positions.insert(
+            new Envelope(stop.longitude(), stop.longitude(), stop.latitude(), stop.latitude()),
+            number);
+      }
+    }
+    positions.build();
+  }
+
+  public int count() {
+    return all.size();
+  }
+
+  public Entry.Stop get(int stop) {
+    return all.get(stop);
+  }
+
+  public Part part(int stop) {
+    return owners.get(stop);
+  }
+
+  public Position position(int stop) {
+    return new Position(get(stop).longitude(), get(stop).latitude());
+  }
+
+  public ZoneId zone(int stop) {
+    String own = get(stop).zone();
+    return own.isEmpty() ? part(stop).timetable.zone() : ZoneId.of(own);
+  }
+
+  /** The stop itself, if it belongs to no station. */
+  int station(int stop) {
+    int station = get(stop).station();
+    return station == NONE ? stop : part(stop).firstStop + station;
+  }
+
+  /** The stop, and its platforms if it is a station. */
+  public List<Integer> withPlatforms(int stop) {
+    List<Integer> found = new ArrayList<>(platforms.getOrDefault(stop, List.of()));
+    found.add(stop);
+    return found;
+  }
+
+  /** By its feed's id, or by {@code TIMETABLE:ID} where several feeds use that. */
+  public OptionalInt find(String id) {
+    List<Part> having = parts.stream().filter(part -> part.stop(id) != NONE).toList();
+    if (having.size() == 1) return OptionalInt.of(having.getFirst().stop(id));
+    if (having.isEmpty()) {
+      return parts.stream()
+          .filter(part -> id.startsWith(part.name() + ":"))
+          .mapToInt(part -> part.stop(id.substring(part.name().length() + 1)))
+          .filter(stop -> stop != NONE)
+          .findFirst();
+    }
+    throw new BadInputException(
+        "several timetables have a stop %s; give one of %s"
+            .formatted(
+                Numbers.shown(id),
+                having.stream().map(part -> part.name() + ":" + Numbers.shown(id)).toList()));
+  }
+
+  /** Those within so many metres, in a straight line. */
+  public List<Integer> near(Position centre, int metres) {
+    double north = 1e6 * metres / Earth.METRES_PER_DEGREE + 1;
+    double east = north / Earth.eastScale(Math.min(89e6, Math.abs(centre.latitude()) + north));
+    var box = new Envelope(centre.longitude(), centre.longitude(), centre.latitude(), centre.latitude());
+    box.expandBy(east, north);
+    List<Integer> found = new ArrayList<>();
+    positions.query(
+        box,
+        item -> {
+          if (centre.metresTo(position((Integer) item)) <= metres) found.add((Integer) item);
+        });
+    return found;
+  }
+}

@@ -1,0 +1,88 @@
+package meridian.transit.search;
+
+import java.util.List;
+import meridian.rules.transit.Entry.Transfer;
+import meridian.transit.network.Berths;
+import meridian.transit.network.Footways;
+import meridian.transit.network.Links.Link;
+import meridian.transit.network.Network;
+import org.jspecify.annotations.Nullable;
+
+/** How long it takes to get from one vehicle to the next, or between a vehicle and a near stop. */
+final class Changes {
+  private static final int IMPOSSIBLE = -1;
+
+  /** Is told of each place that can be reached. */
+  interface Visitor {
+    void reach(int place, int seconds);
+  }
+
+  private final Network network;
+  private final Berths berths;
+  private final Terms terms;
+
+  Changes(Network network, Terms terms) {
+    this.network = network;
+    this.berths = network.berths;
+    this.terms = terms;
+  }
+
+  private Link[] links(int stop) {
+    return network.links.of(stop, terms.walkMetres(), terms.footways());
+  }
+
+  private boolean isBeyond(Link link) {
+    return link.metres() > terms.walkMetres() && !link.isStated();
+  }
+
+  /** The berths to which one can change from this one, or if not {@code outward}, from which. */
+  void fromBerth(int berth, boolean outward, Visitor visitor) {
+    for (Link link : links(berths.stop(berth))) {
+      if (isBeyond(link)) break;
+      List<Transfer> rules = rules(link, berth, outward);
+      for (int other : berths.at(link.stop())) {
+        int seconds = seconds(link, firstFor(other, rules, outward), terms.changeSeconds());
+        if (seconds != IMPOSSIBLE) visitor.reach(other, seconds);
+      }
+    }
+  }
+
+  /** The same between stops, for a rider who has not ridden yet or will ride no more. */
+  void fromStop(int stop, boolean outward, Visitor visitor) {
+    for (Link link : links(stop)) {
+      if (isBeyond(link)) break;
+      Transfer rule = firstFor(link.stop(), rules(link, stop, outward), outward);
+      boolean isAssured = rule != null && rule.kind() == Transfer.Kind.ASSURED;
+      int seconds = isAssured ? Footways.seconds(link.metres()) : seconds(link, rule, 0);
+      if (seconds != IMPOSSIBLE && link.stop() != stop) visitor.reach(link.stop(), seconds);
+    }
+  }
+
+  private List<Transfer> rules(Link link, int berth, boolean outward) {
+    List<Transfer> all = outward ? link.outward() : link.inward();
+    return all.isEmpty()
+        ? all
+        : all.stream().filter(it -> berths.isUnder(berth, outward ? it.from() : it.to())).toList();
+  }
+
+  private @Nullable Transfer firstFor(int other, List<Transfer> rules, boolean outward) {
+    for (int i = 0; i < rules.size(); i++) {
+      Transfer rule = rules.get(i);
+      if (berths.isUnder(other, outward ? rule.to() : rule.from())) return rule;
+    }
+    return null;
+  }
+
+  private int seconds(Link link, @Nullable Transfer rule, int least) {
+    int usual = Math.max(least, Footways.seconds(link.metres()));
+    if (rule == null) {
+      return link.isWithin() || link.metres() <= terms.walkMetres() ? usual : IMPOSSIBLE;
+    }
+    return switch (rule.kind()) {
+      case POSSIBLE -> usual;
+      case ASSURED -> 0;
+      case TIMED -> rule.seconds();
+      case FORBIDDEN -> IMPOSSIBLE;
+    };
+  }
+}

@@ -1,0 +1,5 @@
+/** Writes timetables to their space, and follows it. */
+@NullMarked
+package meridian.transit.store;
+
+import org.jspecify.annotations.NullMarked;

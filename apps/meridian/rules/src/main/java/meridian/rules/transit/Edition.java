@@ -1,0 +1,9 @@
+package meridian.rules.transit;
+
+/**
+ * One load of one timetable.
+ *
+ * @param id random, and the key of its first page; the others follow
+ * @param digest of the files that it was read from
+ */
+public record Edition(long id, String name, String zone, int pages, String digest) {}
