@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Meridian
   version: 0.7.0
-  description: Exact routes under live traffic. meridian.md explains runs and lookups, meridian-feeds.md the traffic, and meridian-osrm.md the paths of OSRM's API.
+  description: Exact routes under live traffic. meridian.md explains runs and lookups, meridian-feeds.md the traffic, meridian-timetables.md the journeys, and meridian-osrm.md the paths of OSRM's API.
 servers:
   - url: http://127.0.0.1:7080
 security:
@@ -296,6 +296,70 @@ paths:
                         properties: { type: object, properties: { seconds: { type: integer } } }
                         geometry: { type: object, description: A MultiPolygon. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/journeys:
+    get:
+      operationId: journeys
+      summary: For each number of changes, the best journey by timetable, if it beats those with fewer.
+      parameters:
+        - { name: from_stop, in: query, required: true, schema: { type: string }, description: "A stop's or station's id, or TIMETABLE:ID." }
+        - { name: to_stop, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/depart_at"
+        - $ref: "#/components/parameters/arrive_by"
+        - $ref: "#/components/parameters/change_s"
+        - $ref: "#/components/parameters/walk_m"
+        - $ref: "#/components/parameters/max_changes"
+        - { name: within_s, in: query, schema: { type: integer, minimum: 1, maximum: 604800, default: 86400 }, description: "The most seconds between the given time and the journey's other end." }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: The journeys at one run of the timetables, the fewest changes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, journeys]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  journeys:
+                    type: array
+                    items:
+                      type: object
+                      required: [departure, arrival, changes, legs]
+                      properties:
+                        departure: { type: string, format: date-time }
+                        arrival: { type: string, format: date-time }
+                        changes: { type: integer }
+                        legs: { type: array, items: { $ref: "#/components/schemas/Leg" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/gtfs-rt:
+    post:
+      operationId: postRealtime
+      summary: Save the trip updates of a GTFS-Realtime message.
+      parameters:
+        - { name: feed, in: query, schema: { type: string, maxLength: 200, default: "" }, description: Its source. A full dataset replaces all that this one has said. }
+        - { name: timetable, in: query, schema: { type: string }, description: Where to look first for its ids. By default it is the one with the feed's name. }
+        - { name: ttl, in: query, schema: { type: integer, minimum: 1, maximum: 315360000, default: 600 }, description: Seconds until its reports expire. }
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: { application/x-protobuf: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: It is saved, but for the rejected entities.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, accepted, rejected]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  accepted: { type: integer }
+                  rejected:
+                    type: array
+                    items: { type: object, required: [entity, reason], properties: { entity: { type: string }, reason: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/reach:
     get:
       operationId: reach
@@ -455,7 +519,7 @@ paths:
   /v1/status:
     get:
       operationId: status
-      summary: The last finished run that this service knows, and what is loaded.
+      summary: The last finished run that this service knows, and what is loaded. With timetables and no map, it has only run and transit.
       responses:
         "200":
           description: The status.
@@ -463,8 +527,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [run, failed_tasks, vertices, edges, warm, pid, cpu_seconds]
+                required: [run]
                 properties:
+                  transit:
+                    type: object
+                    required: [run, reports, timetables]
+                    properties:
+                      run: { $ref: "#/components/schemas/Whole" }
+                      reports: { type: integer, description: The live reports in force. }
+                      timetables:
+                        type: array
+                        items: { type: object, properties: { name: { type: string }, stops: { type: integer }, trips: { type: integer } } }
                   run: { $ref: "#/components/schemas/Whole" }
                   failed_tasks: { $ref: "#/components/schemas/Whole" }
                   vertices: { $ref: "#/components/schemas/Whole" }
@@ -495,7 +568,7 @@ paths:
     get:
       operationId: ready
       security: []
-      summary: Whether a graph is loaded and the cache is warm.
+      summary: Whether a graph, or else a timetable, is loaded and the cache is warm.
       responses:
         "200": { description: Both are so. }
         "503": { $ref: "#/components/responses/Error" }
@@ -514,6 +587,30 @@ components:
       in: query
       description: How many metres a position may be from a road.
       schema: { type: integer, minimum: 0, default: 10000 }
+    depart_at:
+      name: depart_at
+      in: query
+      description: The earliest departure. By default it is now.
+      schema: { type: string, format: date-time }
+    arrive_by:
+      name: arrive_by
+      in: query
+      description: The latest arrival, in place of depart_at.
+      schema: { type: string, format: date-time }
+    change_s:
+      name: change_s
+      in: query
+      description: The least seconds for a change of which the feed says nothing.
+      schema: { type: integer, minimum: 0, maximum: 86400, default: 60 }
+    walk_m:
+      name: walk_m
+      in: query
+      description: The longest walk in metres between two stops that the feed does not join.
+      schema: { type: integer, minimum: 0, maximum: 2000, default: 400 }
+    max_changes:
+      name: max_changes
+      in: query
+      schema: { type: integer, minimum: 0, maximum: 30, default: 12 }
     distances:
       name: distances
       in: query
@@ -628,6 +725,28 @@ components:
               cause: { enum: [no_room, late], description: "`no_room` on a 413 that smaller requests would get too; `late` on a 503 for an old `sent_at`, which has changed nothing" }
               late_ms: { type: string, description: "With `late`, the request's age" }
   schemas:
+    Leg:
+      type: object
+      required: [mode, trip, from_stop, to_stop, from, to, departure, arrival]
+      properties:
+        mode: { type: string, enum: [ride, walk] }
+        trip: { type: [string, "null"] }
+        from_stop: { type: [string, "null"] }
+        to_stop: { type: [string, "null"] }
+        from_name: { type: string }
+        to_name: { type: string }
+        from: { type: array, items: { type: number }, description: Longitude and latitude. }
+        to: { type: array, items: { type: number } }
+        departure: { type: string, format: date-time }
+        arrival: { type: string, format: date-time }
+        planned_departure: { type: [string, "null"], format: date-time, description: Null for a trip that was added or replaced. }
+        planned_arrival: { type: [string, "null"], format: date-time }
+        live: { type: boolean, description: Whether a report on the trip is in force. }
+        timetable: { type: string }
+        route: { type: string }
+        route_name: { type: string }
+        route_type: { type: integer }
+        headsign: { type: string }
     Incident:
       type: object
       required: [id, edges]

@@ -199,6 +199,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [One walk through the stops](one-walk-through-the-stops.md)
 - [Directions that a driver can follow](directions-that-can-be-followed.md)
 - [Turning round](turning-round.md)
+- [Timetables: reports as rows, and a search in the service](timetables.md)
 
 ## Meridian's speed
 

@@ -15,6 +15,7 @@ class MeridianManualTest {
           "meridian-osrm.md",
           "meridian-feeds.md",
           "meridian-maps.md",
+          "meridian-timetables.md",
           "meridian-operations.md");
 
   @TempDir Path folder;
@@ -47,6 +48,7 @@ class MeridianManualTest {
       }
     }
     Cluster.shared().client.drop(SPACE);
+    Cluster.shared().client.drop(SPACE + "-transit");
   }
 
   private static String adapt(String command) {

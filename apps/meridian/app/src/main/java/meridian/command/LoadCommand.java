@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
@@ -17,6 +18,9 @@ import meridian.graph.StoredParts;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.ServedGraph;
+import meridian.transit.Timetable;
+import meridian.transit.gtfs.GtfsFeed;
+import meridian.transit.store.TimetableLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +28,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Reads every file whole before it changes anything in the cluster. */
-@Command(name = "load", description = "Deploy the rules and load a graph.")
+@Command(name = "load", description = "Deploy the rules and load a graph or timetables.")
 public final class LoadCommand implements Runnable {
   @Parameters(
       paramLabel = "GRAPH",
@@ -34,6 +38,7 @@ public final class LoadCommand implements Runnable {
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private GraphOptions graphs = new GraphOptions();
+  @Mixin private FeedOptions feeds = new FeedOptions();
 
   @Option(
       names = "--origins",
@@ -96,10 +101,37 @@ public final class LoadCommand implements Runnable {
       }
       deployment = deployment.withReplicas(replicas);
     }
+    if (!feeds.isGiven()) {
+      loadGraph(deployment);
+      return;
+    }
+    if (file == null && (graphs.hasCoordinates() || originsFile != null || !part.equals("1/1"))) {
+      throw new BadInputException("--coords, --origins and --part need a GRAPH");
+    }
+    var progress = new StepPrinter();
+    try (Blackboard connected = cluster.connect()) {
+      List<GtfsFeed> read = feeds.read(progress);
+      var loader = new TimetableLoader(connected, cluster.space, progress);
+      if (file != null) {
+        loader.check(read, replace);
+        loadGraph(deployment);
+      }
+      int count = file == null && partitions != null ? partitions : TimetableLoader.USUAL_PARTITIONS;
+      loader.load(read, replace, new Deployment(OptionalInt.of(count), false, deployment.replicas()));
+      for (GtfsFeed feed : read) {
+        Timetable loaded = feed.timetable();
+        System.out.printf(
+            "Loaded the timetable %s, with %,d stops and %,d trips, in %.1f s%n",
+            loaded.name(), loaded.stops().size(), loaded.trips().size(), progress.seconds());
+      }
+    }
+  }
+
+  private void loadGraph(Deployment deployment) {
     Share share = Share.parse(part);
     if (file == null && (!replace || graphs.hasCoordinates())) {
       throw new BadInputException(
-          "name the GRAPH to load; only --replace, without --coords, can do without");
+          "name the GRAPH to load, or a timetable with --gtfs; only --replace, without --coords, can do without");
     }
     if (!Files.isDirectory(scratch)) {
       throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");

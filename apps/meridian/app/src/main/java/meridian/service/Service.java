@@ -126,6 +126,7 @@ public final class Service implements AutoCloseable {
   private final Lookups lookups;
   private final Traffic traffic;
   private final Origins origins;
+  private final TransitApi transit;
   private final WebServer server;
 
   public Service(Blackboard cluster, String space, Options options, Consumer<String> log)
@@ -190,13 +191,17 @@ public final class Service implements AutoCloseable {
     lookups = new Lookups(link);
     traffic = new Traffic(link);
     origins = new Origins(link);
-    memory.follow().accept(link::cachedBytes);
+    var timetables = new TransitLink(cluster, space, log);
+    transit = new TransitApi(link, timetables, options.threads());
+    memory.follow().accept(() -> link.cachedBytes() + timetables.cachedBytes());
     try {
       link.start();
+      timetables.start(options.warm() && options.region().isEmpty(), options.warmUp());
       server = listen(options.host(), options.port(), routes().inSpace(space), security);
       Optional.ofNullable(link.regions()).ifPresent(regions -> regions.listensAt(url()));
     } catch (IOException | InterruptedException | RuntimeException e) {
       tokens.ifPresent(TokenFeed::close);
+      transit.close();
       link.close();
       threads.close();
       throw e;
@@ -247,7 +252,7 @@ public final class Service implements AutoCloseable {
             Need.WRITE,
             RouteInput.BODY.and("add", SentAt.PARAMETER, FeedPlace.PARAMETER),
             traffic::postWeights)
-        .get("/v1/status", Need.MONITOR, _ -> link.latest().compute(this::status))
+        .get("/v1/status", Need.MONITOR, _ -> status())
         .translating(Service::translate);
   }
 
@@ -283,9 +288,21 @@ public final class Service implements AutoCloseable {
     FeedEnds.addTo(routes, link);
     Incidents.addTo(routes, AT_A_RUN, link);
     IsochroneApi.addTo(routes, link);
+    transit.addTo(routes);
     MapPage.addTo(routes, link);
     new OsrmApi(link, tables, lookups.count).addTo(routes);
     return routes.allowing(options.origins());
+  }
+
+  /** What is said of the timetables, if they are all that is loaded. */
+  private Optional<Map<String, Object>> timetablesAlone() {
+    return link.hasNoSpace() ? transit.status() : Optional.empty();
+  }
+
+  private CompletableFuture<Response> status() {
+    return timetablesAlone()
+        .map(it -> Response.json(Map.of("run", it.getOrDefault("run", 0), "transit", it)).now())
+        .orElseGet(() -> link.latest().compute(this::status));
   }
 
   private Response status(MirrorView view) {
@@ -301,6 +318,7 @@ public final class Service implements AutoCloseable {
     status.put("warm", link.isWarm());
     options.region().ifPresent(region -> status.put("region", region.toString()));
     link.warning().ifPresent(warning -> status.put("warning", warning));
+    transit.status().ifPresent(it -> status.put("transit", it));
     status.put("space", space);
     status.put("space_id", view.space().id());
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
@@ -317,6 +335,9 @@ public final class Service implements AutoCloseable {
   }
 
   private CompletableFuture<Response> ready() {
+    if (timetablesAlone().isPresent()) {
+      return Response.json(Map.of("ready", true)).now();
+    }
     if (!link.isWarm()) {
       throw HttpError.unavailable(
           link.trouble().orElse("no graph is loaded, or the cache is still warming up"));
@@ -333,6 +354,7 @@ public final class Service implements AutoCloseable {
         "meridian_long_searches", "Requests moved to a search thread.", link.longSearchCount());
     metrics.counter("meridian_traffic_rows", "Traffic rows saved.", traffic.savedRows.sum());
     link.feedAge.addTo(metrics);
+    transit.addTo(metrics);
     metrics.gauge(
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
     metrics.gauge(
@@ -340,7 +362,7 @@ public final class Service implements AutoCloseable {
         "Threads that serve the busy connections.",
         threads.workingCount());
     metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
-    metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
+    metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() || timetablesAlone().isPresent() ? 1 : 0);
     for (Use use : List.of(Use.TUPLES, Use.PINS, Use.REPLIES)) {
       metrics.gauge(
           "meridian_memory_bytes",
@@ -423,6 +445,7 @@ public final class Service implements AutoCloseable {
     tokens.ifPresent(TokenFeed::close);
     threads.close();
     origins.close();
+    transit.close();
     link.close();
   }
 }

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -43,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * gives each request the run that it asks for, and bounds how many requests may wait.
  */
 final class SpaceLink implements AutoCloseable {
-  private static final int USUAL_WAIT_MILLIS = 15_000;
-  private static final int LONGEST_WAIT_MILLIS = 600_000;
-
   /** A lookup that will not wait for a run may still fetch a tuple from a cluster that works. */
   private static final int LEAST_FETCH_MILLIS = 2000;
 
@@ -108,6 +104,7 @@ final class SpaceLink implements AutoCloseable {
   private volatile @Nullable Open open;
   private volatile @Nullable NextMap nextMap;
   private volatile String trouble = "the graph is being loaded";
+  private volatile boolean hasNoSpace;
   private volatile boolean isFilled;
   private volatile boolean warm;
   private volatile boolean needsRebuild;
@@ -179,6 +176,7 @@ final class SpaceLink implements AutoCloseable {
       spec.ifPresent(rulesUpgrade::consider);
       CompletableFuture<?> clocks = clock.renew();
       Open old = open;
+      hasNoSpace = spec.isEmpty();
       if (spec.isEmpty()) {
         forget();
         report("no graph is loaded yet in the space " + name + "; run 'meridian load'");
@@ -384,6 +382,10 @@ final class SpaceLink implements AutoCloseable {
     return open == null ? Optional.of(trouble) : Optional.empty();
   }
 
+  boolean hasNoSpace() {
+    return hasNoSpace;
+  }
+
   boolean isWarm() {
     return warm;
   }
@@ -466,33 +468,15 @@ final class SpaceLink implements AutoCloseable {
   /** The run that a lookup's stale, min_run and wait_ms ask for. */
   CompletableFuture<MirrorView> view(HttpCall call) {
     Mirror mirror = opened().mirror();
-    String stale = call.query("stale").orElse(null);
-    if (stale != null && !stale.equals("ok")) {
-      throw HttpError.badRequest("stale must be ok, or left out");
-    }
-    OptionalLong least = call.number("min_run", 0, Long.MAX_VALUE);
-    long millis = call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS);
-    Duration forEachFetch = Duration.ofMillis(Math.max(millis, LEAST_FETCH_MILLIS));
-    if (stale != null && least.isEmpty()) {
+    Freshness wanted = Freshness.of(call);
+    Duration forEachFetch =
+        Duration.ofMillis(Math.max(wanted.patience().toMillis(), LEAST_FETCH_MILLIS));
+    if (wanted.takesAnyRun()) {
       return CompletableFuture.completedFuture(latest().within(forEachFetch));
     }
-    CompletableFuture<MirrorView> own =
-        awaited(call, mirror, stale != null, least, Duration.ofMillis(millis));
+    CompletableFuture<MirrorView> own = wanted.awaited(call, mirror);
     return (regions == null ? own : call.whileConnected(own.thenCompose(regions::atLeast)))
         .thenApply(view -> view.within(forEachFetch));
-  }
-
-  private static CompletableFuture<MirrorView> awaited(
-      HttpCall call, Mirror mirror, boolean stale, OptionalLong least, Duration wait) {
-    if (stale) {
-      return call.whileConnected(mirror.atLeast(least.getAsLong(), wait));
-    }
-    CompletableFuture<MirrorView> fresh = call.whileConnected(mirror.fresh(wait));
-    return least.isEmpty()
-        ? fresh
-        : fresh.thenCombine(
-            call.whileConnected(mirror.atLeast(least.getAsLong(), wait)),
-            (a, b) -> a.version() > b.version() ? a : b);
   }
 
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */

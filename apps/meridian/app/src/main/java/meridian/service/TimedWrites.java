@@ -113,7 +113,7 @@ final class TimedWrites {
   }
 
   /** A repeat's tuples have a later deadline, so it is known by its request instead. */
-  private record Request(HttpCall call, List<Record> tuples) implements TupleSource {
+  record Request(HttpCall call, List<Record> tuples) implements TupleSource {
     @Override
     public List<Record> under(Schema program) {
       return tuples;

@@ -3,6 +3,8 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.node.Embedded;
+import com.google.transit.realtime.GtfsRealtime.FeedHeader;
+import com.google.transit.realtime.GtfsRealtime.FeedMessage;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.osm.GridTown;
+import meridian.transit.FeedText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +121,11 @@ class EveryRouteTest {
                 Case.of("POST /v1/feed-end", 400, "", ""),
                 Case.of("GET /v1/reach", 200, "?origin=a", ""),
                 Case.of("GET /v1/isochrone", 200, "?from=3&seconds=86400", ""),
+                Case.of("GET /v1/journeys", 200, "?from_stop=A&to_stop=D", ""),
+                Case.of("GET /v1/journeys", 404, "?from_stop=A&to_stop=" + "x".repeat(120_000), ""),
+                Case.of("POST /v1/gtfs-rt", 200, "", tripUpdates(16_000)),
+                Case.of("POST /v1/gtfs-rt", 413, "", tripUpdates(17_000)),
+                Case.of("POST /v1/gtfs-rt", 413, "", filled("\u0012\u0000")),
                 Case.of("GET /v1/roads", 200, "?box=-1,-1,1,1", ""),
                 new Case(
                     OSRM_POST,
@@ -184,7 +192,8 @@ class EveryRouteTest {
   void eachCaseIsAnsweredAloneAndSurvivedInACrowd(@TempDir Path folder) throws Exception {
     try (var shell = new Shell(folder, 1)) {
       GridTown.of(SIDE, "").write(folder);
-      shell.succeed("load --cluster c map.osm --partitions 2");
+      FeedText.small().zip(folder.resolve("town.zip"));
+      shell.succeed("load --cluster c map.osm --partitions 2 --gtfs town.zip");
       Shell.Served service =
           shell.serve("--threads 2 --warm-up 0", "-Xmx256m -XX:ActiveProcessorCount=4");
       awaitStatus(Case.of("GET /ready", 200, "", "").to(service.url()), 503);
@@ -225,6 +234,17 @@ class EveryRouteTest {
 
   private static String posted(int count) {
     return "\"coordinates\":[%s]".formatted(joined(count, ",", _ -> "[0,0.002]"));
+  }
+
+  /** Each has thirty calls, and is so short that all its bytes are ASCII. */
+  private static String tripUpdates(int count) {
+    var message = FeedMessage.newBuilder().setHeader(FeedHeader.newBuilder().setGtfsRealtimeVersion("2.0"));
+    for (int i = 0; i < count; i++) {
+      var update = message.addEntityBuilder().setId("").getTripUpdateBuilder();
+      update.getTripBuilder().setTripId("tram");
+      IntStream.range(0, 30).forEach(_ -> update.addStopTimeUpdateBuilder());
+    }
+    return message.build().toByteString().toStringUtf8();
   }
 
   private static String filled(String part) {

@@ -55,8 +55,7 @@ final class FeedFiles implements AutoCloseable {
       throw InputFiles.unreadable(path, e);
     }
     List<String> folders =
-        Stream.ofNullable(zip)
-            .flatMap(ZipFile::stream)
+        (zip == null ? Stream.<ZipEntry>empty() : zip.stream())
             .map(ZipEntry::getName)
             .filter(name -> ("/" + name).endsWith("/" + KNOWN_FILE))
             .map(name -> name.substring(0, name.length() - KNOWN_FILE.length()))

@@ -1,6 +1,10 @@
 package meridian.transit.gtfs;
 
+import blackboard.web.HttpError;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import com.google.transit.realtime.GtfsRealtime.FeedEntity;
 import com.google.transit.realtime.GtfsRealtime.FeedHeader;
 import com.google.transit.realtime.GtfsRealtime.FeedMessage;
@@ -8,6 +12,7 @@ import com.google.transit.realtime.GtfsRealtime.TripDescriptor;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeEvent;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeUpdate;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +34,10 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
   /** The number of a trip's relationship that is newer than the library. */
   private static final long NEW = 8;
 
+  private static final int MOST_ENTITIES = 100_000;
+  private static final int MOST_ENTITY_BYTES = 256 << 10;
+  private static final int MOST_CALLS = 500_000;
+
   /** An entity, which has no report if it is deleted. */
   public record Update(String entity, Optional<TripReport> report) {}
 
@@ -42,32 +51,62 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
    * @param now in seconds since 1970, for a message without a timestamp
    */
   public static RealtimeMessage parse(byte[] body, String timetable, long now) {
-    FeedMessage message;
     try {
-      message = FeedMessage.parseFrom(body);
-    } catch (InvalidProtocolBufferException e) {
+      List<ByteString> headers = fields(body, FeedMessage.HEADER_FIELD_NUMBER);
+      FeedHeader header = FeedHeader.parseFrom(ByteString.copyFrom(headers));
+      long madeAt = header.getTimestamp() > 0 ? header.getTimestamp() : now;
+      var message =
+          new RealtimeMessage(
+              header.getIncrementality() == FeedHeader.Incrementality.FULL_DATASET,
+              new ArrayList<>(),
+              new ArrayList<>());
+      int callCount = 0;
+      for (ByteString bytes : fields(body, FeedMessage.ENTITY_FIELD_NUMBER)) {
+        FeedEntity entity = FeedEntity.parseFrom(bytes);
+        callCount += entity.getTripUpdate().getStopTimeUpdateCount();
+        if (callCount > MOST_CALLS) throw tooLarge();
+        message.add(entity, timetable, madeAt);
+      }
+      return message;
+    } catch (IOException e) {
       throw new BadInputException(
           "the body must be a whole GTFS-Realtime FeedMessage, in protobuf's binary form: "
               + e.getMessage());
     }
-    FeedHeader header = message.getHeader();
-    long madeAt = header.getTimestamp() > 0 ? header.getTimestamp() : now;
-    List<Update> updates = new ArrayList<>();
-    List<Rejection> unreadable = new ArrayList<>();
-    for (FeedEntity entity : message.getEntityList()) {
-      try {
-        if (entity.getIsDeleted()) {
-          updates.add(new Update(entity.getId(), Optional.empty()));
-        } else if (entity.hasTripUpdate()) {
-          TripReport report = report(entity.getTripUpdate(), timetable, madeAt);
-          updates.add(new Update(entity.getId(), Optional.of(report)));
-        }
-      } catch (BadInputException e) {
-        unreadable.add(new Rejection(entity.getId(), e.reason()));
+  }
+
+  /** Decoded all at once, a dense body would take fifty times its size. */
+  private static List<ByteString> fields(byte[] body, int number) throws IOException {
+    List<ByteString> found = new ArrayList<>();
+    CodedInputStream in = CodedInputStream.newInstance(body);
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      if (tag == (number << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
+        found.add(in.readBytes());
+        if (found.size() > MOST_ENTITIES || found.getLast().size() > MOST_ENTITY_BYTES) throw tooLarge();
+      } else if (!in.skipField(tag)) {
+        throw new InvalidProtocolBufferException("a group ends that has not begun");
       }
     }
-    return new RealtimeMessage(
-        header.getIncrementality() == FeedHeader.Incrementality.FULL_DATASET, updates, unreadable);
+    return found;
+  }
+
+  private static HttpError tooLarge() {
+    return HttpError.tooLarge(
+        "a message may have %,d entities of %d KiB each, and %,d stop time updates; divide it among several feeds"
+            .formatted(MOST_ENTITIES, MOST_ENTITY_BYTES >> 10, MOST_CALLS));
+  }
+
+  private void add(FeedEntity entity, String timetable, long madeAt) {
+    try {
+      if (entity.getIsDeleted()) {
+        updates.add(new Update(entity.getId(), Optional.empty()));
+      } else if (entity.hasTripUpdate()) {
+        TripReport report = report(entity.getTripUpdate(), timetable, madeAt);
+        updates.add(new Update(entity.getId(), Optional.of(report)));
+      }
+    } catch (BadInputException e) {
+      unreadable.add(new Rejection(entity.getId(), e.reason()));
+    }
   }
 
   private static TripReport report(TripUpdate update, String timetable, long madeAt) {
@@ -79,9 +118,9 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
     return new TripReport(
         timetable,
         kind,
-        trip.getTripId().strip(),
+        id(trip.getTripId()),
         kind == Kind.DUPLICATED ? copy.getTripId() : "",
-        trip.getRouteId().strip(),
+        id(trip.getRouteId()),
         optional(trip.hasDirectionId(), trip.getDirectionId()),
         day.isEmpty() ? OptionalInt.empty() : OptionalInt.of(ServiceDays.parseDay(day, "start_date")),
         start.isEmpty()
@@ -90,6 +129,11 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
         madeAt,
         optional(update.hasDelay(), update.getDelay()),
         update.getStopTimeUpdateList().stream().map(RealtimeMessage::call).toList());
+  }
+
+  /** The timetable's ids have lost their spaces too. */
+  private static String id(String text) {
+    return text.strip();
   }
 
   private static OptionalInt optional(boolean isGiven, int value) {
@@ -121,8 +165,8 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
         !isSkipped && update.getScheduleRelationship() != StopTimeUpdate.ScheduleRelationship.NO_DATA;
     return new TripReport.Call(
         update.hasStopSequence() ? Integer.toUnsignedLong(update.getStopSequence()) : Entry.NONE,
-        update.getStopId().strip(),
-        update.getStopTimeProperties().getAssignedStopId().strip(),
+        id(update.getStopId()),
+        id(update.getStopTimeProperties().getAssignedStopId()),
         isSkipped,
         hasTimes ? moment(update.getArrival()) : Moment.UNKNOWN,
         hasTimes ? moment(update.getDeparture()) : Moment.UNKNOWN);

@@ -2,6 +2,7 @@ package meridian.transit.network;
 
 import java.nio.IntBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,13 @@ public final class Network {
     links = new Links(stops, berths);
     parts.forEach(this::addCourses);
     visits = new Visits(schedules, 0);
+  }
+
+  /** Where vehicles call at a stop or station. Some feeds have them call at the station itself. */
+  public List<Integer> platforms(int stop) {
+    List<Integer> all = stops.withPlatforms(stop);
+    boolean isServed = Arrays.stream(berths.at(stop)).anyMatch(it -> visits.at(it).length > 0);
+    return isServed || all.size() == 1 ? all : all.stream().filter(it -> it != stop).toList();
   }
 
   private record Draft(int number, List<Run> runs) {}

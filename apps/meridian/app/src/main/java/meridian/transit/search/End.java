@@ -13,10 +13,9 @@ public record End(Spot spot, Map<Integer, Access> stops) {
   public static End atStop(int stop, boolean isStart, Network network, Terms terms) {
     var end = new End(Spot.of(stop, network.stops), new HashMap<>());
     var changes = new Changes(network, terms);
-    List<Integer> own = network.stops.withPlatforms(stop);
+    List<Integer> own = network.platforms(stop);
     own.forEach(it -> end.offer(it, new Access(Spot.of(it, network.stops), Access.Mode.NONE, 0)));
     for (int platform : own) {
-      if (own.size() > 1 && platform == stop) continue;
       Spot from = Spot.of(platform, network.stops);
       changes.fromStop(
           platform,

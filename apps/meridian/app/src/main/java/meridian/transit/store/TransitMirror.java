@@ -30,10 +30,19 @@ import meridian.transit.network.Network;
 public final class TransitMirror implements AutoCloseable {
   private static final long[] BUCKETS = LongStream.range(0, Report.BUCKETS).toArray();
 
+  /** The road's cache takes two fifths of the heap. */
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() * 3 / 10;
+
+  /** What a page and a report take here, beside the mirror's own rows. */
+  private static final long PAGE_BYTES = 600 << 10;
+
+  private static final long REPORT_BYTES = 300;
+
   public final Space space;
   public final Mirror mirror;
   private Map<Edition, Timetable> timetables = Map.of();
-  private List<Edition> served = List.of();
+  private volatile List<Edition> served = List.of();
+  private volatile int reportCount;
   private LiveBuilder builder = new LiveBuilder(new Network(List.of()));
 
   public TransitMirror(Blackboard cluster, SpaceInfo spec) {
@@ -60,10 +69,30 @@ public final class TransitMirror implements AutoCloseable {
     List<View<Report>> buckets = new ArrayList<>();
     for (long bucket : BUCKETS) buckets.add(view.at(Report.class, bucket));
     for (int bucket = 0; bucket < buckets.size(); bucket++) builder.see(bucket, buckets.get(bucket));
-    return builder.build(view.version());
+    Live live = builder.build(view.version());
+    reportCount = live.reportCount;
+    return live;
+  }
+
+  /** Roughly the heap that it takes. */
+  public long sizeBytes() {
+    return bytesOf(served) + mirror.sizeBytes() + REPORT_BYTES * reportCount;
+  }
+
+  public boolean isFull() {
+    return sizeBytes() > MOST_BYTES;
+  }
+
+  private static long bytesOf(List<Edition> editions) {
+    return PAGE_BYTES * editions.stream().mapToLong(Edition::pages).sum();
   }
 
   private void switchTo(List<Edition> wanted, MirrorView view) {
+    if (bytesOf(wanted) > MOST_BYTES) {
+      throw new BadInputException(
+          "the timetables need a heap of %,d MiB; start the service with more, as with BLACKBOARD_JAVA_OPTS=-Xmx16g"
+              .formatted(bytesOf(wanted) * 4 >> 20));
+    }
     Map<Edition, Timetable> next = new HashMap<>();
     var reading = view.keep(new CompletableFuture<Boolean>());
     try {

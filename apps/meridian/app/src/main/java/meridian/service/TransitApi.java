@@ -1,0 +1,204 @@
+package meridian.service;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Saved;
+import blackboard.web.HttpCall;
+import blackboard.web.HttpError;
+import blackboard.web.Metrics;
+import blackboard.web.Response;
+import blackboard.web.RouteInput;
+import blackboard.web.Routes;
+import blackboard.wire.access.Need;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import meridian.rules.transit.Message;
+import meridian.transit.gtfs.RealtimeMessage;
+import meridian.transit.gtfs.RealtimeMessage.Rejection;
+import meridian.transit.network.Live;
+import meridian.transit.store.TransitSpace;
+
+/** Answers {@code /v1/journeys} and {@code /v1/gtfs-rt}, on threads that no route needs. */
+final class TransitApi implements AutoCloseable {
+  private static final int USUAL_TTL_SECONDS = 600;
+  private static final int LONGEST_NAME = 200;
+
+  /** How much more heap a message takes once it is decoded. */
+  private static final long BODY_COPIES = 24;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** A message that has been checked against one run. */
+  private record Checked(List<Message.Entity> entities, List<Rejection> rejected, boolean allFit) {}
+
+  private final SpaceLink roads;
+  private final TransitLink link;
+  private final ExecutorService searches;
+  private final ExecutorService writes;
+  private final LongAdder journeyCount = new LongAdder();
+  private final LongAdder reportCount = new LongAdder();
+
+  TransitApi(SpaceLink roads, TransitLink link, int threads) {
+    this.roads = roads;
+    this.link = link;
+    searches = pool("journey", threads);
+    writes = pool("gtfs-rt", 2);
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    return Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().name(name).factory());
+  }
+
+  void addTo(Routes routes) {
+    routes
+        .get("/v1/journeys", Need.READ, JourneyRequest.INPUT, this::journeys)
+        .post("/v1/gtfs-rt", Need.WRITE, RouteInput.BODY.and("feed", "timetable", "ttl"), this::post);
+  }
+
+  private CompletableFuture<Response> journeys(HttpCall call) {
+    var request = new JourneyRequest(call);
+    Freshness wanted = Freshness.of(call);
+    journeyCount.increment();
+    return roads.admit(
+        call,
+        () ->
+            link.at(call, wanted)
+                .thenApplyAsync(
+                    served -> {
+                      if (call.isGivenUp()) throw HttpError.unavailable("the client hung up");
+                      return request.answer(served.live());
+                    },
+                    searches));
+  }
+
+  private CompletableFuture<Response> post(HttpCall call) {
+    String feed = call.query("feed").orElse("");
+    if (feed.length() > LONGEST_NAME) {
+      throw HttpError.badRequest("a feed's name has at most " + LONGEST_NAME + " characters");
+    }
+    String timetable = call.query("timetable").orElse(feed);
+    int ttl = (int) call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS).orElse(USUAL_TTL_SECONDS);
+    var _ = call.idempotencyKey();
+    return roads.admitChange(
+        call,
+        () ->
+            call.reserve(Math.min(LongJobs.JOB_BYTES, BODY_COPIES * call.body().length), LongJobs.PATIENCE)
+                .thenApplyAsync(
+                    _ -> RealtimeMessage.parse(call.body(), timetable, roads.clock.epochMillis() / 1000),
+                    writes)
+                .thenCompose(message -> post(call, message, feed, ttl, true)));
+  }
+
+  /** What does not fit the newest run that is here may fit one that has just been loaded. */
+  private CompletableFuture<Response> post(
+      HttpCall call, RealtimeMessage message, String feed, int ttl, boolean isFirstTry) {
+    boolean stale = isFirstTry && link.latest().isPresent();
+    return link.at(call, new Freshness(stale, OptionalLong.empty(), PATIENCE))
+        .thenComposeAsync(
+            served -> {
+              Checked checked = check(message, served.live());
+              if (stale && !checked.allFit()) return post(call, message, feed, ttl, false);
+              requireTimetable(call, served.live());
+              if (!checked.entities().isEmpty() && served.source().isFull()) {
+                throw RefusalFields.noRoom(
+                    "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl");
+              }
+              var tuple =
+                  new Message(
+                      TransitSpace.hash(feed),
+                      message.isFull(),
+                      roads.clock.epochMillis(),
+                      ttl,
+                      checked.entities());
+              return save(call, served.source().space.async(), tuple)
+                  .thenApply(saved -> receipt(saved, checked));
+            },
+            writes);
+  }
+
+  private static void requireTimetable(HttpCall call, Live live) {
+    Optional<String> name = call.query("timetable");
+    if (name.isPresent() && live.network.parts.stream().noneMatch(it -> it.name().equals(name.get()))) {
+      throw new HttpError(404, "unknown_timetable", "unknown timetable " + name.get());
+    }
+  }
+
+  private static Checked check(RealtimeMessage message, Live live) {
+    List<Message.Entity> entities = new ArrayList<>();
+    List<Rejection> rejected = new ArrayList<>(message.unreadable());
+    Map<String, Integer> uses = new HashMap<>();
+    for (RealtimeMessage.Update update : message.updates()) {
+      Optional<String> objection = update.report().flatMap(live::objectionTo);
+      if (objection.isPresent()) {
+        rejected.add(new Rejection(update.entity(), objection.get()));
+        continue;
+      }
+      // Some producers give all of a dataset's entities one id.
+      int use = message.isFull() ? uses.merge(update.entity(), 1, Integer::sum) : 1;
+      entities.add(
+          new Message.Entity(TransitSpace.hash(use + " " + update.entity()), update.report()));
+    }
+    return new Checked(entities, rejected, rejected.size() == message.unreadable().size());
+  }
+
+  private static CompletableFuture<Saved> save(HttpCall call, AsyncSpace space, Message message) {
+    AsyncSpace timely = space.checking(call::requireTimely).until(call::isGivenUp, call::isInDoubt);
+    List<Record> tuples = List.of(message);
+    return call.idempotencyKey()
+        .map(key -> timely.once(key).writeMoreFrom(tuples, new TimedWrites.Request(call, tuples)))
+        .orElseGet(() -> timely.write(tuples));
+  }
+
+  private Response receipt(Saved saved, Checked checked) {
+    reportCount.add(checked.entities().size());
+    Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", saved.version()));
+    reply.put("accepted", checked.entities().size());
+    reply.put("rejected", checked.rejected());
+    return Response.json(reply);
+  }
+
+  /** What {@code /v1/status} says of the timetables, if there are any. */
+  Optional<Map<String, Object>> status() {
+    return link.latest()
+        .map(live -> {
+          Map<String, Object> status = new LinkedHashMap<>(Map.of("run", live.run));
+          status.put("reports", live.reportCount);
+          status.put(
+              "timetables",
+              live.network.parts.stream()
+                  .map(part ->
+                      new Summary(
+                          part.name(), part.timetable.stops().size(), part.timetable.trips().size()))
+                  .toList());
+          return status;
+        });
+  }
+
+  record Summary(String name, int stops, int trips) {}
+
+  void addTo(Metrics metrics) {
+    link.latest()
+        .ifPresent(live -> {
+          metrics.counter("meridian_journeys", "Journey lookups received.", journeyCount.sum());
+          metrics.counter("meridian_trip_updates", "Real-time entities saved.", reportCount.sum());
+          metrics.gauge("meridian_trip_reports", "Real-time reports in force.", live.reportCount);
+          metrics.gauge("meridian_transit_run", "The timetables' last run known here.", live.run);
+        });
+  }
+
+  @Override
+  public void close() {
+    link.close();
+    searches.shutdown();
+    writes.shutdown();
+  }
+}
