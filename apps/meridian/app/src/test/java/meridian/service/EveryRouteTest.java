@@ -125,7 +125,7 @@ class EveryRouteTest {
                 Case.of("GET /v1/journeys", 404, "?from_stop=A&to_stop=" + "x".repeat(120_000), ""),
                 Case.of("POST /v1/gtfs-rt", 200, "", tripUpdates(16_000)),
                 Case.of("POST /v1/gtfs-rt", 413, "", tripUpdates(17_000)),
-                Case.of("POST /v1/gtfs-rt", 413, "", filled("\u0012\u0000")),
+                Case.of("POST /v1/gtfs-rt", 413, "", tripUpdates(0) + filled("\u0012\u0000")),
                 Case.of("GET /v1/roads", 200, "?box=-1,-1,1,1", ""),
                 new Case(
                     OSRM_POST,
