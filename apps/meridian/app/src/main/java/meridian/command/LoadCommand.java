@@ -116,8 +116,10 @@ public final class LoadCommand implements Runnable {
         loader.check(read, replace);
         loadGraph(deployment);
       }
-      int count = file == null && partitions != null ? partitions : TimetableLoader.USUAL_PARTITIONS;
-      loader.load(read, replace, new Deployment(OptionalInt.of(count), false, deployment.replicas()));
+      int count =
+          file == null && partitions != null ? partitions : TimetableLoader.USUAL_PARTITIONS;
+      loader.load(
+          read, replace, new Deployment(OptionalInt.of(count), false, deployment.replicas()));
       for (GtfsFeed feed : read) {
         Timetable loaded = feed.timetable();
         System.out.printf(

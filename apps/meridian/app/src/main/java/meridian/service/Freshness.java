@@ -21,7 +21,8 @@ record Freshness(boolean stale, OptionalLong least, Duration patience) {
     return new Freshness(
         stale != null,
         call.number("min_run", 0, Long.MAX_VALUE),
-        Duration.ofMillis(call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS)));
+        Duration.ofMillis(
+            call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS)));
   }
 
   boolean takesAnyRun() {

@@ -44,7 +44,9 @@ final class JourneyReply {
 
   private Map<String, @Nullable Object> fields(Journey.Leg leg) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-    fields.put("mode", leg instanceof Journey.Way way ? way.mode().name().toLowerCase(Locale.ROOT) : "ride");
+    fields.put(
+        "mode",
+        leg instanceof Journey.Way way ? way.mode().name().toLowerCase(Locale.ROOT) : "ride");
     fields.put("trip", leg instanceof Journey.Ride ride ? ride.run().trip().id() : null);
     addEnd("from", leg.from(), fields);
     addEnd("to", leg.to(), fields);
@@ -67,7 +69,8 @@ final class JourneyReply {
   private void addVehicle(Journey.Ride ride, Map<String, @Nullable Object> fields) {
     Run run = ride.run();
     Run plan = run.isLive() ? run.plan() : run;
-    fields.put("planned_departure", plan == null ? null : time(ride.departureOf(plan), ride.from()));
+    fields.put(
+        "planned_departure", plan == null ? null : time(ride.departureOf(plan), ride.from()));
     fields.put("planned_arrival", plan == null ? null : time(ride.arrivalOf(plan), ride.to()));
     fields.put("live", run.isLive());
     Timetable timetable = ride.course().part().timetable;

@@ -18,7 +18,14 @@ import meridian.transit.search.Terms;
 final class JourneyRequest {
   static final RouteInput INPUT =
       Service.AT_A_RUN.and(
-          "from_stop", "to_stop", "depart_at", "arrive_by", "change_s", "walk_m", "max_changes", "within_s");
+          "from_stop",
+          "to_stop",
+          "depart_at",
+          "arrive_by",
+          "change_s",
+          "walk_m",
+          "max_changes",
+          "within_s");
 
   private static final int USUAL_CHANGE_SECONDS = 60;
   private static final int USUAL_WALK_METRES = 400;
@@ -37,7 +44,8 @@ final class JourneyRequest {
     to = Place.required(call, "to_stop");
     when = TravelTime.of(call);
     seconds =
-        (int) call.number("within_s", 1, 7 * ServiceDays.DAY_SECONDS).orElse(ServiceDays.DAY_SECONDS);
+        (int)
+            call.number("within_s", 1, 7 * ServiceDays.DAY_SECONDS).orElse(ServiceDays.DAY_SECONDS);
     terms =
         new Terms(
             (int) call.number("change_s", 0, ServiceDays.DAY_SECONDS).orElse(USUAL_CHANGE_SECONDS),
@@ -52,7 +60,12 @@ final class JourneyRequest {
     List<Journey> journeys =
         new Planner(live, terms)
             .journeys(
-                start, finish, Planner.direct(start, finish), when.isDeparture(), when.second(), seconds);
+                start,
+                finish,
+                Planner.direct(start, finish),
+                when.isDeparture(),
+                when.second(),
+                seconds);
     return new JourneyReply(live).response(journeys, start.spot(), finish.spot());
   }
 
@@ -61,7 +74,8 @@ final class JourneyRequest {
         live.network
             .stops
             .find(id)
-            .orElseThrow(() -> new HttpError(404, "unknown_stop", "unknown stop " + Numbers.shown(id)));
+            .orElseThrow(
+                () -> new HttpError(404, "unknown_stop", "unknown stop " + Numbers.shown(id)));
     return End.atStop(stop, isStart, live.network, terms);
   }
 }

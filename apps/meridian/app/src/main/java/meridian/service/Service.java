@@ -362,7 +362,10 @@ public final class Service implements AutoCloseable {
         "Threads that serve the busy connections.",
         threads.workingCount());
     metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
-    metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() || timetablesAlone().isPresent() ? 1 : 0);
+    metrics.gauge(
+        "meridian_ready",
+        "1 once the cache is warm.",
+        link.isWarm() || timetablesAlone().isPresent() ? 1 : 0);
     for (Use use : List.of(Use.TUPLES, Use.PINS, Use.REPLIES)) {
       metrics.gauge(
           "meridian_memory_bytes",

@@ -61,7 +61,8 @@ final class TransitApi implements AutoCloseable {
   void addTo(Routes routes) {
     routes
         .get("/v1/journeys", Need.READ, JourneyRequest.INPUT, this::journeys)
-        .post("/v1/gtfs-rt", Need.WRITE, RouteInput.BODY.and("feed", "timetable", "ttl"), this::post);
+        .post(
+            "/v1/gtfs-rt", Need.WRITE, RouteInput.BODY.and("feed", "timetable", "ttl"), this::post);
   }
 
   private CompletableFuture<Response> journeys(HttpCall call) {
@@ -86,14 +87,19 @@ final class TransitApi implements AutoCloseable {
       throw HttpError.badRequest("a feed's name has at most " + LONGEST_NAME + " characters");
     }
     String timetable = call.query("timetable").orElse(feed);
-    int ttl = (int) call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS).orElse(USUAL_TTL_SECONDS);
+    int ttl =
+        (int) call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS).orElse(USUAL_TTL_SECONDS);
     var _ = call.idempotencyKey();
     return roads.admitChange(
         call,
         () ->
-            call.reserve(Math.min(LongJobs.JOB_BYTES, BODY_COPIES * call.body().length), LongJobs.PATIENCE)
+            call.reserve(
+                    Math.min(LongJobs.JOB_BYTES, BODY_COPIES * call.body().length),
+                    LongJobs.PATIENCE)
                 .thenApplyAsync(
-                    _ -> RealtimeMessage.parse(call.body(), timetable, roads.clock.epochMillis() / 1000),
+                    _ ->
+                        RealtimeMessage.parse(
+                            call.body(), timetable, roads.clock.epochMillis() / 1000),
                     writes)
                 .thenCompose(message -> post(call, message, feed, ttl, true)));
   }
@@ -127,7 +133,8 @@ final class TransitApi implements AutoCloseable {
 
   private static void requireTimetable(HttpCall call, Live live) {
     Optional<String> name = call.query("timetable");
-    if (name.isPresent() && live.network.parts.stream().noneMatch(it -> it.name().equals(name.get()))) {
+    if (name.isPresent()
+        && live.network.parts.stream().noneMatch(it -> it.name().equals(name.get()))) {
       throw new HttpError(404, "unknown_timetable", "unknown timetable " + name.get());
     }
   }
@@ -177,7 +184,9 @@ final class TransitApi implements AutoCloseable {
               live.network.parts.stream()
                   .map(part ->
                       new Summary(
-                          part.name(), part.timetable.stops().size(), part.timetable.trips().size()))
+                          part.name(),
+                          part.timetable.stops().size(),
+                          part.timetable.trips().size()))
                   .toList());
           return status;
         });

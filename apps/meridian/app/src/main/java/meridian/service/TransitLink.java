@@ -105,7 +105,8 @@ final class TransitLink implements AutoCloseable {
         503, "not_loaded", "no timetable is loaded yet; run 'meridian load --gtfs FEED.zip'");
   }
 
-  private CompletableFuture<Served> await(HttpCall call, Predicate<Served> isEnough, Duration wait) {
+  private CompletableFuture<Served> await(
+      HttpCall call, Predicate<Served> isEnough, Duration wait) {
     var result = new CompletableFuture<Served>();
     synchronized (waiters) {
       Served now = served;
@@ -117,7 +118,8 @@ final class TransitLink implements AutoCloseable {
     return call.whileConnected(result.orTimeout(wait.toMillis(), TimeUnit.MILLISECONDS))
         .exceptionally(failure -> {
           throw failure instanceof TimeoutException
-              ? HttpError.unavailable("the timetables were not ready within " + wait.toMillis() + " ms")
+              ? HttpError.unavailable(
+                  "the timetables were not ready within " + wait.toMillis() + " ms")
               : new CompletionException(failure);
         });
   }
@@ -180,7 +182,9 @@ final class TransitLink implements AutoCloseable {
             : cluster.client().map().join().space(name).map(it -> SpaceInfo.of(it.spec()));
     TransitMirror old = open;
     if (old != null
-        && (spec.isEmpty() || spec.get().id() != old.space.spec().id() || losses(old) != lossCount)) {
+        && (spec.isEmpty()
+            || spec.get().id() != old.space.spec().id()
+            || losses(old) != lossCount)) {
       forget();
     }
     if (open == null && spec.isPresent()) {

@@ -8,7 +8,9 @@ import java.time.format.DateTimeParseException;
 import java.util.Optional;
 import meridian.graph.Numbers;
 
-/** A request's {@code depart_at} or {@code arrive_by}, in seconds since 1970. By default it is now. */
+/**
+ * A request's {@code depart_at} or {@code arrive_by}, in seconds since 1970. By default it is now.
+ */
 record TravelTime(boolean isDeparture, long second) {
   private static final int LAST_YEAR = 9998;
 

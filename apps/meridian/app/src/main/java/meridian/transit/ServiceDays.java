@@ -54,8 +54,12 @@ public final class ServiceDays {
       if (first > 0) {
         int hours = Integer.parseUnsignedInt(text, 0, first, 10);
         int minutes = Integer.parseUnsignedInt(text, first + 1, minutesEnd, 10);
-        int seconds = second < 0 ? 0 : Integer.parseUnsignedInt(text, second + 1, text.length(), 10);
-        if ((hours | minutes | seconds) >= 0 && hours <= MOST_HOURS && minutes < 60 && seconds < 60) {
+        int seconds =
+            second < 0 ? 0 : Integer.parseUnsignedInt(text, second + 1, text.length(), 10);
+        if ((hours | minutes | seconds) >= 0
+            && hours <= MOST_HOURS
+            && minutes < 60
+            && seconds < 60) {
           return 3600 * hours + 60 * minutes + seconds;
         }
       }

@@ -238,7 +238,8 @@ class EveryRouteTest {
 
   /** Each has thirty calls, and is so short that all its bytes are ASCII. */
   private static String tripUpdates(int count) {
-    var message = FeedMessage.newBuilder().setHeader(FeedHeader.newBuilder().setGtfsRealtimeVersion("2.0"));
+    var message =
+        FeedMessage.newBuilder().setHeader(FeedHeader.newBuilder().setGtfsRealtimeVersion("2.0"));
     for (int i = 0; i < count; i++) {
       var update = message.addEntityBuilder().setId("").getTripUpdateBuilder();
       update.getTripBuilder().setTripId("tram");

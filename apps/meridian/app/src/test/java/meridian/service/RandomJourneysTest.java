@@ -48,7 +48,8 @@ class RandomJourneysTest {
             changes.accept(check.verify(ok(client.get(check.target()))));
           }
           String name = FEEDS.get(random.nextInt(2));
-          assertThat(ok(client.post("feed=" + name, vehicles.message(name))).path("rejected")).isEmpty();
+          assertThat(ok(client.post("feed=" + name, vehicles.message(name))).path("rejected"))
+              .isEmpty();
         }
       }
     }

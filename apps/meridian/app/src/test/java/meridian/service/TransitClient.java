@@ -11,7 +11,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Speaks to one service about timetables. */
 record TransitClient(URI url) {
-  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   HttpResponse<String> get(String target) {
     return send(HttpRequest.newBuilder(url.resolve(target)));

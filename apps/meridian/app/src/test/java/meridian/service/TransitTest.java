@@ -38,7 +38,8 @@ import tools.jackson.databind.JsonNode;
 class TransitTest {
   private static final String MORNING = "&depart_at=2026-06-01T07:00:00+02:00&within_s=20000";
   private static final String A_TO_D = "/v1/journeys?from_stop=A&to_stop=D" + MORNING;
-  private static final List<String> AS_PLANNED = List.of("bus 08:00-08:50", "bus 08:00-08:10, train 08:15-08:25");
+  private static final List<String> AS_PLANNED =
+      List.of("bus 08:00-08:50", "bus 08:00-08:10, train 08:15-08:25");
 
   @TempDir Path folder;
   private final FeedRig rig = new FeedRig(Embedded.start());
@@ -56,20 +57,30 @@ class TransitTest {
 
   private void load(String name, FeedText text, boolean replace) {
     new TimetableLoader(rig.node.client(), FeedRig.SPACE, _ -> {})
-        .load(List.of(GtfsFeed.read(name, text.zip(folder.resolve("feed.zip")))), replace, Deployment.withPartitions(2));
+        .load(
+            List.of(GtfsFeed.read(name, text.zip(folder.resolve("feed.zip")))),
+            replace,
+            Deployment.withPartitions(2));
   }
 
   private List<String> journeys(String target) {
-    return ok(client.get(target)).path("journeys").valueStream()
-        .map(it -> it.path("legs").valueStream().map(TransitTest::summary).collect(Collectors.joining(", ")))
+    return ok(client.get(target))
+        .path("journeys")
+        .valueStream()
+        .map(it ->
+            it.path("legs")
+                .valueStream()
+                .map(TransitTest::summary)
+                .collect(Collectors.joining(", ")))
         .toList();
   }
 
   private static String summary(JsonNode leg) {
-    return "%s %s-%s".formatted(
-        leg.path("trip").isNull() ? "walk" : leg.path("trip").asString(),
-        leg.path("departure").asString().substring(11, 16),
-        leg.path("arrival").asString().substring(11, 16));
+    return "%s %s-%s"
+        .formatted(
+            leg.path("trip").isNull() ? "walk" : leg.path("trip").asString(),
+            leg.path("departure").asString().substring(11, 16),
+            leg.path("arrival").asString().substring(11, 16));
   }
 
   private static long at(String time) {
@@ -82,7 +93,10 @@ class TransitTest {
             FeedHeader.newBuilder()
                 .setGtfsRealtimeVersion("2.0")
                 .setTimestamp(at("07:30"))
-                .setIncrementality(isFull ? FeedHeader.Incrementality.FULL_DATASET : FeedHeader.Incrementality.DIFFERENTIAL));
+                .setIncrementality(
+                    isFull
+                        ? FeedHeader.Incrementality.FULL_DATASET
+                        : FeedHeader.Incrementality.DIFFERENTIAL));
   }
 
   private static byte[] update(String trip, Consumer<TripUpdate.Builder> details) {
@@ -94,7 +108,13 @@ class TransitTest {
   }
 
   private static byte[] busLate(int minutes) {
-    return update("bus", it -> it.addStopTimeUpdateBuilder().setStopId("B").getArrivalBuilder().setDelay(60 * minutes));
+    return update(
+        "bus",
+        it ->
+            it.addStopTimeUpdateBuilder()
+                .setStopId("B")
+                .getArrivalBuilder()
+                .setDelay(60 * minutes));
   }
 
   @Test
@@ -106,8 +126,10 @@ class TransitTest {
     long run = ok(client.post("feed=f", busLate(5))).path("run").asLong();
     JsonNode reply = ok(client.get(A_TO_D + "&stale=ok&min_run=" + run));
     assertThat(reply.path("journeys")).hasSize(1);
-    assertThat(reply.at("/journeys/0/legs/0/arrival").asString()).isEqualTo("2026-06-01T08:55:00+02:00");
-    assertThat(reply.at("/journeys/0/legs/0/planned_arrival").asString()).isEqualTo("2026-06-01T08:50:00+02:00");
+    assertThat(reply.at("/journeys/0/legs/0/arrival").asString())
+        .isEqualTo("2026-06-01T08:55:00+02:00");
+    assertThat(reply.at("/journeys/0/legs/0/planned_arrival").asString())
+        .isEqualTo("2026-06-01T08:50:00+02:00");
     assertThat(journeys(A_TO_D + "&change_s=0")).hasSize(2);
     assertThat(journeys(A_TO_D.replace("06-01", "06-02"))).isEqualTo(AS_PLANNED);
 
@@ -124,7 +146,8 @@ class TransitTest {
     ok(client.post("feed=f", message(true).build().toByteArray()));
     assertThat(ok(client.post("feed=f", busLate(5), "Idempotency-Key", "k"))).isEqualTo(first);
     assertThat(journeys(A_TO_D)).isEqualTo(AS_PLANNED);
-    assertThat(client.post("feed=f", busLate(6), "Idempotency-Key", "k").statusCode()).isEqualTo(400);
+    assertThat(client.post("feed=f", busLate(6), "Idempotency-Key", "k").statusCode())
+        .isEqualTo(400);
   }
 
   @Test
@@ -132,38 +155,86 @@ class TransitTest {
     load("town", FeedText.small(), false);
     ok(client.post("feed=f", busLate(5)));
     byte[] whole = busLate(1);
-    for (byte[] body : List.of(new byte[0], Arrays.copyOf(whole, whole.length - 1), new byte[] {'{', '}'})) {
+    for (byte[] body :
+        List.of(new byte[0], Arrays.copyOf(whole, whole.length - 1), new byte[] {'{', '}'})) {
       assertThat(client.post("feed=f", body).statusCode()).isEqualTo(400);
     }
-    assertThat(ok(client.post("feed=g", update("tram", _ -> {}))).path("rejected").toString()).contains("unknown trip tram");
-    assertThat(ok(client.post("feed=g", update("bus", it -> it.setDelay(Integer.MAX_VALUE)))).path("rejected").toString()).contains("a week");
+    assertThat(ok(client.post("feed=g", update("tram", _ -> {}))).path("rejected").toString())
+        .contains("unknown trip tram");
+    assertThat(
+            ok(client.post("feed=g", update("bus", it -> it.setDelay(Integer.MAX_VALUE))))
+                .path("rejected")
+                .toString())
+        .contains("a week");
     assertThat(journeys(A_TO_D)).containsExactly("bus 08:00-08:55");
     assertThat(client.get(A_TO_D.replace("=A", "=Z")).body()).contains("unknown_stop");
-    assertThat(client.get("/v1/journeys?from_stop=A&to_stop=D&depart_at=8am").statusCode()).isEqualTo(400);
+    assertThat(client.get("/v1/journeys?from_stop=A&to_stop=D&depart_at=8am").statusCode())
+        .isEqualTo(400);
   }
 
   @Test
   void reportsMayEndADelayContradictThePlanOrNameNoTrip() {
     load("town", FeedText.small(), false);
-    ok(client.post("", update("bus", it -> {
-      it.setDelay(120);
-      it.addStopTimeUpdateBuilder().setStopSequence(3).setScheduleRelationship(TripUpdate.StopTimeUpdate.ScheduleRelationship.NO_DATA);
-    })));
-    assertThat(journeys(A_TO_D)).containsExactly("bus 08:02-08:50", "bus 08:02-08:12, train 08:15-08:25");
+    ok(
+        client.post(
+            "",
+            update(
+                "bus",
+                it -> {
+                  it.setDelay(120);
+                  it.addStopTimeUpdateBuilder()
+                      .setStopSequence(3)
+                      .setScheduleRelationship(
+                          TripUpdate.StopTimeUpdate.ScheduleRelationship.NO_DATA);
+                })));
+    assertThat(journeys(A_TO_D))
+        .containsExactly("bus 08:02-08:50", "bus 08:02-08:12, train 08:15-08:25");
 
-    ok(client.post("", update("bus", it -> it.addStopTimeUpdateBuilder().setStopId("B").getArrivalBuilder().setTime(at("07:58")))));
+    ok(
+        client.post(
+            "",
+            update(
+                "bus",
+                it ->
+                    it.addStopTimeUpdateBuilder()
+                        .setStopId("B")
+                        .getArrivalBuilder()
+                        .setTime(at("07:58")))));
     assertThat(journeys(A_TO_D).getFirst()).isEqualTo("bus 07:58-08:38");
 
-    ok(client.post("", update("", it -> it.getTripBuilder().clearTripId().setRouteId("fast").setStartDate("20260601").setStartTime("08:15:00")
-        .setScheduleRelationship(TripDescriptor.ScheduleRelationship.CANCELED))));
+    ok(
+        client.post(
+            "",
+            update(
+                "",
+                it ->
+                    it.getTripBuilder()
+                        .clearTripId()
+                        .setRouteId("fast")
+                        .setStartDate("20260601")
+                        .setStartTime("08:15:00")
+                        .setScheduleRelationship(TripDescriptor.ScheduleRelationship.CANCELED))));
     assertThat(journeys(A_TO_D)).containsExactly("bus 08:00-08:50");
 
-    ok(client.post("", update("extra", it -> {
-      var relationship = UnknownFieldSet.Field.newBuilder().addVarint(8).build();
-      it.getTripBuilder().setUnknownFields(UnknownFieldSet.newBuilder().addField(4, relationship).build());
-      it.addStopTimeUpdateBuilder().setStopId("A").getDepartureBuilder().setTime(at("07:40"));
-      it.addStopTimeUpdateBuilder().setStopId("D").getArrivalBuilder().setTime(at("07:50"));
-    })));
+    ok(
+        client.post(
+            "",
+            update(
+                "extra",
+                it -> {
+                  var relationship = UnknownFieldSet.Field.newBuilder().addVarint(8).build();
+                  it.getTripBuilder()
+                      .setUnknownFields(
+                          UnknownFieldSet.newBuilder().addField(4, relationship).build());
+                  it.addStopTimeUpdateBuilder()
+                      .setStopId("A")
+                      .getDepartureBuilder()
+                      .setTime(at("07:40"));
+                  it.addStopTimeUpdateBuilder()
+                      .setStopId("D")
+                      .getArrivalBuilder()
+                      .setTime(at("07:50"));
+                })));
     assertThat(journeys(A_TO_D)).containsExactly("extra 07:40-07:50");
   }
 
@@ -178,13 +249,16 @@ class TransitTest {
     var done = new AtomicBoolean();
     var rider =
         CompletableFuture.runAsync(() -> {
-          while (!done.get()) assertThat(journeys(A_TO_D)).singleElement().isIn("bus 08:00-08:55", "bus 08:00-08:45");
+          while (!done.get())
+            assertThat(journeys(A_TO_D)).singleElement().isIn("bus 08:00-08:55", "bus 08:00-08:45");
         });
     for (int i = 0; i < 3; i++) load("town" + i, i == 1 ? FeedText.small() : faster, true);
     done.set(true);
     rider.join();
     assertThat(journeys(A_TO_D)).containsExactly("bus 08:00-08:45");
-    assertThat(rig.node.client().space(TransitSpace.beside(FeedRig.SPACE)).count(Match.of(Page.class))).isEqualTo(1);
+    assertThat(
+            rig.node.client().space(TransitSpace.beside(FeedRig.SPACE)).count(Match.of(Page.class)))
+        .isEqualTo(1);
   }
 
   @Test
@@ -200,7 +274,8 @@ class TransitTest {
             .replace("stop_times.txt", "8:", "10:"),
         false);
     assertThat(client.get(A_TO_D).body()).contains("south:A", "north:A");
-    assertThat(ok(client.post("feed=f", busLate(5))).path("rejected").toString()).contains("timetable=");
+    assertThat(ok(client.post("feed=f", busLate(5))).path("rejected").toString())
+        .contains("timetable=");
     ok(client.post("feed=f&timetable=north", busLate(5)));
     assertThat(journeys("/v1/journeys?from_stop=south:A&to_stop=north:B" + MORNING))
         .containsExactly("bus 08:00-08:50, walk 08:50-09:51, bus 10:00-10:15");
@@ -215,6 +290,7 @@ class TransitTest {
             .add("stop_times.txt", "on,8:25:00,8:25:00,D,1", "on,8:30:00,8:30:00,C,2")
             .add("transfers.txt", "from_trip_id,to_trip_id,transfer_type", "train,on,4"),
         false);
-    assertThat(journeys("/v1/journeys?from_stop=B&to_stop=C" + MORNING)).contains("train 08:15-08:25, on 08:25-08:30");
+    assertThat(journeys("/v1/journeys?from_stop=B&to_stop=C" + MORNING))
+        .contains("train 08:15-08:25, on 08:25-08:30");
   }
 }

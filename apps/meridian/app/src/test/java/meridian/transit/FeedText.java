@@ -43,7 +43,10 @@ public final class FeedText {
   }
 
   public FeedText add(String file, String... lines) {
-    files.computeIfAbsent(file, _ -> new StringBuilder()).append(String.join("\n", lines)).append('\n');
+    files
+        .computeIfAbsent(file, _ -> new StringBuilder())
+        .append(String.join("\n", lines))
+        .append('\n');
     return this;
   }
 

@@ -22,7 +22,9 @@ class GtfsFeedTest {
   }
 
   private static int[] busMinutes(GtfsFeed feed) {
-    return Arrays.stream(feed.timetable().timings().getFirst().times()).map(it -> it / 60).toArray();
+    return Arrays.stream(feed.timetable().timings().getFirst().times())
+        .map(it -> it / 60)
+        .toArray();
   }
 
   @Test
@@ -50,8 +52,11 @@ class GtfsFeedTest {
             .add("transfers.txt", "from_stop_id,to_stop_id,transfer_type", "A,gone,0")
             .add("trips.txt", "slow,daily,empty");
     GtfsFeed feed = GtfsFeed.read("town", untidy.zip(folder.resolve("nested.zip"), "gtfs/"));
-    assertThat(feed.timetable()).usingRecursiveComparison().isEqualTo(read(FeedText.small()).timetable());
-    assertThat(String.join("\n", feed.remarks())).contains("trips.txt, line 4", "transfers.txt, line 2");
+    assertThat(feed.timetable())
+        .usingRecursiveComparison()
+        .isEqualTo(read(FeedText.small()).timetable());
+    assertThat(String.join("\n", feed.remarks()))
+        .contains("trips.txt, line 4", "transfers.txt, line 2");
   }
 
   @Test
@@ -91,8 +96,10 @@ class GtfsFeedTest {
 
   @Test
   void aMissingTableOrACutFileIsRefused() throws IOException {
-    assertThatThrownBy(() -> read(FeedText.small().without("stops.txt"))).hasMessageContaining("no stops.txt");
-    assertThatThrownBy(() -> read(FeedText.small().without("calendar.txt"))).hasMessageContaining("neither calendar.txt");
+    assertThatThrownBy(() -> read(FeedText.small().without("stops.txt")))
+        .hasMessageContaining("no stops.txt");
+    assertThatThrownBy(() -> read(FeedText.small().without("calendar.txt")))
+        .hasMessageContaining("neither calendar.txt");
     Path zip = FeedText.small().zip(folder.resolve("cut.zip"));
     Files.write(zip, Arrays.copyOf(Files.readAllBytes(zip), 600));
     assertThatThrownBy(() -> GtfsFeed.read("town", zip)).hasMessageContaining("not a whole zip");

@@ -47,21 +47,32 @@ public final class JourneyCheck {
     from = random.nextInt(count);
     to = random.nextInt(count);
     forward = random.nextBoolean();
-    instant = town.dayStart(town.firstDay.plusDays(random.nextInt(RandomTimetable.DAYS))) + 60L * random.nextInt(-120, 300);
+    instant =
+        town.dayStart(town.firstDay.plusDays(random.nextInt(RandomTimetable.DAYS)))
+            + 60L * random.nextInt(-120, 300);
     changeSeconds = 60 * random.nextInt(4);
     walkMetres = 300 * random.nextInt(3);
     rulesByPair =
         IntStream.range(0, count * count)
-            .mapToObj(pair -> town.rules.stream()
-                .filter(it -> isIn(pair / count, it.from()) && isIn(pair % count, it.to()))
-                .sorted(Comparator.comparingInt(JourneyCheck::rank).thenComparingInt(this::stationCount))
-                .toList())
+            .mapToObj(pair ->
+                town.rules.stream()
+                    .filter(it -> isIn(pair / count, it.from()) && isIn(pair % count, it.to()))
+                    .sorted(
+                        Comparator.comparingInt(JourneyCheck::rank)
+                            .thenComparingInt(this::stationCount))
+                    .toList())
             .toList();
   }
 
   public String target() {
     return "/v1/journeys?from_stop=s%d&to_stop=s%d&%s=%s&change_s=%d&walk_m=%d"
-        .formatted(from, to, forward ? "depart_at" : "arrive_by", Instant.ofEpochSecond(instant), changeSeconds, walkMetres);
+        .formatted(
+            from,
+            to,
+            forward ? "depart_at" : "arrive_by",
+            Instant.ofEpochSecond(instant),
+            changeSeconds,
+            walkMetres);
   }
 
   private boolean isIn(int stop, int place) {
@@ -86,12 +97,16 @@ public final class JourneyCheck {
   private int change(Vehicle first, int left, Vehicle second, int reached) {
     var one = town.stops.get(left);
     var other = town.stops.get(reached);
-    long metres = Math.round(Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude()));
+    long metres =
+        Math.round(
+            Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude()));
     boolean isEnd = first == ON_FOOT || second == ON_FOOT;
     int usual = Math.max(isEnd ? 0 : changeSeconds, (int) Math.ceil(metres * 5 / 6.0));
     for (Rule rule : rulesByPair.get(left * town.stops.size() + reached)) {
-      if (fits(rule.fromRoute(), first.route()) && fits(rule.toRoute(), second.route())
-          && fits(rule.fromTrip(), first.trip()) && fits(rule.toTrip(), second.trip())) {
+      if (fits(rule.fromRoute(), first.route())
+          && fits(rule.toRoute(), second.route())
+          && fits(rule.fromTrip(), first.trip())
+          && fits(rule.toTrip(), second.trip())) {
         return switch (rule.type()) {
           case 0 -> usual;
           case 1 -> isEnd ? usual : 0;
@@ -142,10 +157,16 @@ public final class JourneyCheck {
             best = Math.min(best, in + lastWalks[halt.stop()]);
           }
           if (!aboard && out >= 0 && out <= WITHIN && (forward ? halt.boards() : halt.alights())) {
-            aboard = firstWalks[halt.stop()] <= out || left.stream().anyMatch(it ->
-                it.time() <= out && it.time() + (forward
-                    ? change(it.vehicle(), it.stop(), vehicle, halt.stop())
-                    : change(vehicle, halt.stop(), it.vehicle(), it.stop())) <= out);
+            aboard =
+                firstWalks[halt.stop()] <= out
+                    || left.stream()
+                        .anyMatch(it ->
+                            it.time() <= out
+                                && it.time()
+                                        + (forward
+                                            ? change(it.vehicle(), it.stop(), vehicle, halt.stop())
+                                            : change(vehicle, halt.stop(), it.vehicle(), it.stop()))
+                                    <= out);
           }
         }
       }
@@ -162,7 +183,11 @@ public final class JourneyCheck {
   /** Returns the most changes of any journey. */
   public int verify(JsonNode reply) {
     List<JsonNode> journeys = reply.path("journeys").valueStream().toList();
-    assertThat(journeys.stream().map(it -> new Best(it.path("changes").asInt(), time(it, forward ? "arrival" : "departure"))))
+    assertThat(
+            journeys.stream()
+                .map(it ->
+                    new Best(
+                        it.path("changes").asInt(), time(it, forward ? "arrival" : "departure"))))
         .as("%s: %s", target(), reply)
         .isEqualTo(expected(forward, instant, 13));
     for (JsonNode journey : journeys) {
@@ -182,7 +207,9 @@ public final class JourneyCheck {
       String about = "%s: %s".formatted(target(), journey);
       assertThat(isIn(stop(leg, "from_stop"), place)).as(about).isTrue();
       assertThat(time(leg, "departure")).as(about).isBetween(now, time(leg, "arrival"));
-      assertThat(leg.path("trip").isNull() || vehicles.stream().anyMatch(it -> makes(it, leg))).as(about).isTrue();
+      assertThat(leg.path("trip").isNull() || vehicles.stream().anyMatch(it -> makes(it, leg)))
+          .as(about)
+          .isTrue();
       now = time(leg, "arrival");
       place = stop(leg, "to_stop");
     }
@@ -193,9 +220,15 @@ public final class JourneyCheck {
   private static boolean makes(Vehicle vehicle, JsonNode leg) {
     return vehicle.id().equals(leg.path("trip").asString())
         && vehicle.halts().stream()
-            .dropWhile(it -> !it.boards() || it.stop() != stop(leg, "from_stop") || it.departure() != time(leg, "departure"))
+            .dropWhile(it ->
+                !it.boards()
+                    || it.stop() != stop(leg, "from_stop")
+                    || it.departure() != time(leg, "departure"))
             .skip(1)
-            .anyMatch(it -> it.alights() && it.stop() == stop(leg, "to_stop") && it.arrival() == time(leg, "arrival"));
+            .anyMatch(it ->
+                it.alights()
+                    && it.stop() == stop(leg, "to_stop")
+                    && it.arrival() == time(leg, "arrival"));
   }
 
   private static int stop(JsonNode leg, String field) {

@@ -28,7 +28,15 @@ public final class RandomTimetable {
   /** Its calls' times count from each of its starts. */
   record Trip(int number, int route, int service, List<Integer> starts, List<Call> calls) {}
 
-  record Rule(int from, int to, int fromRoute, int toRoute, int fromTrip, int toTrip, int type, int seconds) {}
+  record Rule(
+      int from,
+      int to,
+      int fromRoute,
+      int toRoute,
+      int fromTrip,
+      int toTrip,
+      int type,
+      int seconds) {}
 
   final ZoneId zone;
   final LocalDate firstDay;
@@ -50,7 +58,9 @@ public final class RandomTimetable {
     text.add("routes.txt", "route_id,route_type")
         .add("trips.txt", "trip_id,route_id,service_id")
         .add("frequencies.txt", "trip_id,start_time,end_time,headway_secs")
-        .add("stop_times.txt", "trip_id,stop_id,stop_sequence,arrival_time,departure_time,pickup_type,drop_off_type");
+        .add(
+            "stop_times.txt",
+            "trip_id,stop_id,stop_sequence,arrival_time,departure_time,pickup_type,drop_off_type");
     IntStream.range(0, ROUTES).forEach(this::addRoute);
     addRules();
   }
@@ -62,19 +72,36 @@ public final class RandomTimetable {
       Stop stop =
           station == ANY
               ? new Stop(random.nextInt(25_000), random.nextInt(25_000), ANY)
-              : new Stop(stops.get(station).longitude() + random.nextInt(2000), stops.get(station).latitude(), station);
+              : new Stop(
+                  stops.get(station).longitude() + random.nextInt(2000),
+                  stops.get(station).latitude(),
+                  station);
       stops.add(stop);
-      line("stops.txt", "s" + i, stop.longitude() / 1e6, stop.latitude() / 1e6, i < STATIONS ? 1 : 0, id("s", station));
+      line(
+          "stops.txt",
+          "s" + i,
+          stop.longitude() / 1e6,
+          stop.latitude() / 1e6,
+          i < STATIONS ? 1 : 0,
+          id("s", station));
     }
   }
 
   private void addServices() {
-    text.add("calendar.txt", "service_id,start_date,end_date,monday,tuesday,wednesday,thursday,friday,saturday,sunday")
+    text.add(
+            "calendar.txt",
+            "service_id,start_date,end_date,monday,tuesday,wednesday,thursday,friday,saturday,sunday")
         .add("calendar_dates.txt", "service_id,date,exception_type");
     for (int service = 0; service < 3; service++) {
-      List<Integer> weekdays = IntStream.range(0, 7).mapToObj(_ -> Math.min(1, random.nextInt(4))).toList();
+      List<Integer> weekdays =
+          IntStream.range(0, 7).mapToObj(_ -> Math.min(1, random.nextInt(4))).toList();
       LocalDate last = firstDay.plusDays(DAYS - 1 - random.nextInt(2));
-      line("calendar.txt", "c" + service, date(firstDay), date(last), weekdays.stream().map(String::valueOf).collect(Collectors.joining(",")));
+      line(
+          "calendar.txt",
+          "c" + service,
+          date(firstDay),
+          date(last),
+          weekdays.stream().map(String::valueOf).collect(Collectors.joining(",")));
       services.add(new HashSet<>());
       for (LocalDate day : firstDay.datesUntil(firstDay.plusDays(DAYS)).toList()) {
         boolean runs = !day.isAfter(last) && weekdays.get(day.getDayOfWeek().ordinal()) == 1;
@@ -102,8 +129,17 @@ public final class RandomTimetable {
       for (int stop : path) {
         int arrival = calls.isEmpty() ? 0 : calls.getLast().departure() + 60 * random.nextInt(15);
         int departure = calls.isEmpty() ? 0 : arrival + 30 * random.nextInt(3);
-        var call = new Call(stop, arrival, departure, random.nextInt(12) > 0, random.nextInt(12) > 0);
-        line("stop_times.txt", "t" + number, "s" + stop, sequence(calls.size()), clock(start + arrival), clock(start + departure), call.boards() ? "" : 1, call.alights() ? 3 : 1);
+        var call =
+            new Call(stop, arrival, departure, random.nextInt(12) > 0, random.nextInt(12) > 0);
+        line(
+            "stop_times.txt",
+            "t" + number,
+            "s" + stop,
+            sequence(calls.size()),
+            clock(start + arrival),
+            clock(start + departure),
+            call.boards() ? "" : 1,
+            call.alights() ? 3 : 1);
         calls.add(call);
       }
       List<Integer> starts = List.of(start);
@@ -117,7 +153,9 @@ public final class RandomTimetable {
   }
 
   private void addRules() {
-    text.add("transfers.txt", "from_stop_id,to_stop_id,from_route_id,to_route_id,from_trip_id,to_trip_id,transfer_type,min_transfer_time");
+    text.add(
+        "transfers.txt",
+        "from_stop_id,to_stop_id,from_route_id,to_route_id,from_trip_id,to_trip_id,transfer_type,min_transfer_time");
     for (int count = random.nextInt(60); count > 0; count--) {
       Trip first = trips.get(random.nextInt(trips.size()));
       Trip second = trips.get(random.nextInt(trips.size()));
@@ -127,17 +165,34 @@ public final class RandomTimetable {
       int toKind = random.nextInt(4);
       int type = random.nextInt(4);
       var rule =
-          new Rule(from, to, fromKind == 0 ? first.route() : ANY, toKind == 0 ? second.route() : ANY,
-              fromKind == 1 ? first.number() : ANY, toKind == 1 ? second.number() : ANY, type, 60 * random.nextInt(20));
+          new Rule(
+              from,
+              to,
+              fromKind == 0 ? first.route() : ANY,
+              toKind == 0 ? second.route() : ANY,
+              fromKind == 1 ? first.number() : ANY,
+              toKind == 1 ? second.number() : ANY,
+              type,
+              60 * random.nextInt(20));
       rules.add(rule);
-      line("transfers.txt", "s" + from, "s" + to, id("r", rule.fromRoute()), id("r", rule.toRoute()),
-          id("t", rule.fromTrip()), id("t", rule.toTrip()), type, type == 2 ? rule.seconds() : "");
+      line(
+          "transfers.txt",
+          "s" + from,
+          "s" + to,
+          id("r", rule.fromRoute()),
+          id("r", rule.toRoute()),
+          id("t", rule.fromTrip()),
+          id("t", rule.toTrip()),
+          type,
+          type == 2 ? rule.seconds() : "");
     }
   }
 
   private int placeOf(Trip trip) {
     int stop = trip.calls().get(random.nextInt(trip.calls().size())).stop();
-    return stops.get(stop).station() != ANY && random.nextBoolean() ? stops.get(stop).station() : stop;
+    return stops.get(stop).station() != ANY && random.nextBoolean()
+        ? stops.get(stop).station()
+        : stop;
   }
 
   private void line(String file, Object... values) {

@@ -44,9 +44,17 @@ public final class Vehicles {
           long zero = timetable.dayStart(day) + start;
           List<Halt> halts =
               trip.calls().stream()
-                  .map(it -> new Halt(it.stop(), zero + it.arrival(), zero + it.departure(), it.boards(), it.alights()))
+                  .map(it ->
+                      new Halt(
+                          it.stop(),
+                          zero + it.arrival(),
+                          zero + it.departure(),
+                          it.boards(),
+                          it.alights()))
                   .toList();
-          var vehicle = new Vehicle("p" + planned.size(), "t" + trip.number(), trip.route(), trip.number(), halts);
+          var vehicle =
+              new Vehicle(
+                  "p" + planned.size(), "t" + trip.number(), trip.route(), trip.number(), halts);
           planned.add(new Planned(trip, day, start, vehicle));
         }
       }
@@ -69,7 +77,10 @@ public final class Vehicles {
             .setHeader(
                 FeedHeader.newBuilder()
                     .setGtfsRealtimeVersion("2.0")
-                    .setIncrementality(isFull ? FeedHeader.Incrementality.FULL_DATASET : FeedHeader.Incrementality.DIFFERENTIAL));
+                    .setIncrementality(
+                        isFull
+                            ? FeedHeader.Incrementality.FULL_DATASET
+                            : FeedHeader.Incrementality.DIFFERENTIAL));
     for (int id = 0; id < 150; id += random.nextInt(1, 4)) {
       FeedEntity.Builder entity = message.addEntityBuilder().setId("e" + id);
       reported.remove(feed + "/" + id);
@@ -83,7 +94,8 @@ public final class Vehicles {
     Planned plan = planned.get(random.nextInt(planned.size()));
     Vehicle old = plan.vehicle();
     TripDescriptor.Builder trip =
-        update.getTripBuilder()
+        update
+            .getTripBuilder()
             .setTripId(old.id())
             .setStartDate(RandomTimetable.date(plan.day()))
             .setStartTime(RandomTimetable.clock(plan.start()));
@@ -94,7 +106,9 @@ public final class Vehicles {
         return new Vehicle(old.key(), old.id(), old.route(), old.trip(), List.of());
       }
       case 1 -> {
-        trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.ADDED).setTripId(name).setRouteId("r" + old.route());
+        trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.ADDED)
+            .setTripId(name)
+            .setRouteId("r" + old.route());
         return new Vehicle(name, name, old.route(), ANY, ownHalts(old, update));
       }
       case 2 -> {
@@ -103,8 +117,16 @@ public final class Vehicles {
       }
       case 3 -> {
         trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.DUPLICATED);
-        update.getTripPropertiesBuilder().setTripId(name).setStartDate(trip.getStartDate()).setStartTime(RandomTimetable.clock(plan.start() + 420));
-        return new Vehicle(name, name, old.route(), old.trip(),
+        update
+            .getTripPropertiesBuilder()
+            .setTripId(name)
+            .setStartDate(trip.getStartDate())
+            .setStartTime(RandomTimetable.clock(plan.start() + 420));
+        return new Vehicle(
+            name,
+            name,
+            old.route(),
+            old.trip(),
             old.halts().stream().map(it -> late(it, it.stop(), 420, true)).toList());
       }
       default -> {
@@ -119,7 +141,8 @@ public final class Vehicles {
     for (int count = random.nextInt(2, 5); count > 0; count--) {
       time += random.nextInt(600);
       halts.add(new Halt(timetable.anyStop(random), time, time + 20, true, true));
-      update.addStopTimeUpdateBuilder()
+      update
+          .addStopTimeUpdateBuilder()
           .setStopId("s" + halts.getLast().stop())
           .setArrival(StopTimeEvent.newBuilder().setTime(time))
           .setDeparture(StopTimeEvent.newBuilder().setTime(time + 20));
@@ -135,7 +158,8 @@ public final class Vehicles {
     for (Halt halt : plan.halts()) {
       int stop = halt.stop();
       int choice = random.nextInt(8);
-      var call = StopTimeUpdate.newBuilder().setStopSequence(RandomTimetable.sequence(halts.size()));
+      var call =
+          StopTimeUpdate.newBuilder().setStopSequence(RandomTimetable.sequence(halts.size()));
       if (choice == 0) {
         call.setScheduleRelationship(StopTimeUpdate.ScheduleRelationship.SKIPPED);
       } else if (choice < 4) {
@@ -156,6 +180,11 @@ public final class Vehicles {
   }
 
   private static Halt late(Halt halt, int stop, int seconds, boolean stops) {
-    return new Halt(stop, halt.arrival() + seconds, halt.departure() + seconds, stops && halt.boards(), stops && halt.alights());
+    return new Halt(
+        stop,
+        halt.arrival() + seconds,
+        halt.departure() + seconds,
+        stops && halt.boards(),
+        stops && halt.alights());
   }
 }

@@ -48,9 +48,11 @@ final class FeedFiles implements AutoCloseable {
   FeedFiles(Path path) {
     this.path = path;
     try {
-      zip = Files.isDirectory(path) ? null : new ZipFile(path.toFile(), StandardCharsets.ISO_8859_1);
+      zip =
+          Files.isDirectory(path) ? null : new ZipFile(path.toFile(), StandardCharsets.ISO_8859_1);
     } catch (ZipException _) {
-      throw new BadInputException(path + " is not a whole zip file; a GTFS feed is a zip or a folder");
+      throw new BadInputException(
+          path + " is not a whole zip file; a GTFS feed is a zip or a folder");
     } catch (IOException e) {
       throw InputFiles.unreadable(path, e);
     }

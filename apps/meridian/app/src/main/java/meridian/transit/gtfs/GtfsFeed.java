@@ -31,7 +31,8 @@ public record GtfsFeed(Timetable timetable, String digest, List<String> remarks)
               routes.add(
                   new Entry.Route(
                       routeIds.define(row, "route_id"),
-                      row.text(row.has("route_short_name") ? "route_short_name" : "route_long_name"),
+                      row.text(
+                          row.has("route_short_name") ? "route_short_name" : "route_long_name"),
                       row.number("route_type", 0, Integer.MAX_VALUE))));
       var trips = new Trips(files, stops, routeIds, calendars.ids);
       var transfers = new Transfers(files, stops.ids, routeIds, trips);

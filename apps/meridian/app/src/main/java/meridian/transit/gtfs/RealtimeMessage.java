@@ -82,7 +82,8 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       if (tag == (number << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
         found.add(in.readBytes());
-        if (found.size() > MOST_ENTITIES || found.getLast().size() > MOST_ENTITY_BYTES) throw tooLarge();
+        if (found.size() > MOST_ENTITIES || found.getLast().size() > MOST_ENTITY_BYTES)
+          throw tooLarge();
       } else if (!in.skipField(tag)) {
         throw new InvalidProtocolBufferException("a group ends that has not begun");
       }
@@ -122,7 +123,9 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
         kind == Kind.DUPLICATED ? copy.getTripId() : "",
         id(trip.getRouteId()),
         optional(trip.hasDirectionId(), trip.getDirectionId()),
-        day.isEmpty() ? OptionalInt.empty() : OptionalInt.of(ServiceDays.parseDay(day, "start_date")),
+        day.isEmpty()
+            ? OptionalInt.empty()
+            : OptionalInt.of(ServiceDays.parseDay(day, "start_date")),
         start.isEmpty()
             ? OptionalInt.empty()
             : OptionalInt.of(ServiceDays.parseTime(start, "start_time")),
@@ -162,7 +165,8 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
     boolean isSkipped =
         update.getScheduleRelationship() == StopTimeUpdate.ScheduleRelationship.SKIPPED;
     boolean hasTimes =
-        !isSkipped && update.getScheduleRelationship() != StopTimeUpdate.ScheduleRelationship.NO_DATA;
+        !isSkipped
+            && update.getScheduleRelationship() != StopTimeUpdate.ScheduleRelationship.NO_DATA;
     return new TripReport.Call(
         update.hasStopSequence() ? Integer.toUnsignedLong(update.getStopSequence()) : Entry.NONE,
         id(update.getStopId()),

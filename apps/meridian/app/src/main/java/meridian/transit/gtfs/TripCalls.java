@@ -102,7 +102,8 @@ final class TripCalls {
     if (time >= earlier) return time;
     int nextDay = time + ServiceDays.DAY_SECONDS;
     if (nextDay >= earlier && nextDay - earlier < ServiceDays.DAY_SECONDS / 4) {
-      files.remark(FILE, get(call, LINE), "a trip's clock starts again at midnight, so 24 hours are added");
+      files.remark(
+          FILE, get(call, LINE), "a trip's clock starts again at midnight, so 24 hours are added");
       return nextDay;
     }
     throw files.bad(

@@ -41,7 +41,8 @@ public final class Berths {
       more.computeIfAbsent(stop(berth), IntArrayList::from).add(berth);
     }
     atStop = new int[stopCount][];
-    Arrays.setAll(atStop, stop -> more.containsKey(stop) ? more.get(stop).toArray() : new int[] {stop});
+    Arrays.setAll(
+        atStop, stop -> more.containsKey(stop) ? more.get(stop).toArray() : new int[] {stop});
   }
 
   /** Trips count most and then routes, as GTFS ranks them. A stop comes before its station. */
@@ -65,11 +66,14 @@ public final class Berths {
   }
 
   private List<Entry.Transfer> rulesOf(int from, int to) {
-    return rules.computeIfAbsent(from, _ -> new HashMap<>()).computeIfAbsent(to, _ -> new ArrayList<>());
+    return rules
+        .computeIfAbsent(from, _ -> new HashMap<>())
+        .computeIfAbsent(to, _ -> new ArrayList<>());
   }
 
   private void singleOut(int stop, Side side, Part part) {
-    int route = side.trip() == NONE ? side.route() : part.timetable.trips().get(side.trip()).route();
+    int route =
+        side.trip() == NONE ? side.route() : part.timetable.trips().get(side.trip()).route();
     var berth = new Berth(stop, route, side.trip());
     if (route != NONE && numbers.putIfAbsent(berth, count()) == null) special.add(berth);
   }

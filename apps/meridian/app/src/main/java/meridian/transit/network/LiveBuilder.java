@@ -14,7 +14,9 @@ import meridian.graph.BadInputException;
 import meridian.rules.transit.Report;
 import org.jspecify.annotations.Nullable;
 
-/** Makes each run's {@link Live} from the last one and the reports that differ. One thread uses it. */
+/**
+ * Makes each run's {@link Live} from the last one and the reports that differ. One thread uses it.
+ */
 public final class LiveBuilder {
   /** A bucket's rows as they were last seen, in order. Those that do not fit have no placement. */
   private record Bucket(Object source, Report[] rows, @Nullable Placement[] placements) {}
@@ -84,7 +86,8 @@ public final class LiveBuilder {
     if (placement == null) return;
     count += comes ? 1 : -1;
     if (placement.subject() instanceof Placement.Planned(int course, int _, int _)) {
-      if (!edits.containsKey(course)) edits.put(course, new Edit(new ArrayList<>(), new ArrayList<>()));
+      if (!edits.containsKey(course))
+        edits.put(course, new Edit(new ArrayList<>(), new ArrayList<>()));
       (comes ? edits.get(course).come() : edits.get(course).gone()).add(placement);
       if (placement.detour() == null) return;
     }
@@ -126,6 +129,7 @@ public final class LiveBuilder {
   private boolean isOutranked(Placement placement) {
     return placement.subject() instanceof Placement.Planned subject
         && Arrays.stream(schedules[subject.course()].reports)
-            .anyMatch(rival -> rival.order() > placement.order() && rival.subject().equals(subject));
+            .anyMatch(
+                rival -> rival.order() > placement.order() && rival.subject().equals(subject));
   }
 }

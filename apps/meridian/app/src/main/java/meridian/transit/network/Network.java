@@ -64,8 +64,7 @@ public final class Network {
     drafts.forEach((calls, draft) -> {
       draft.runs().sort(Comparator.comparingInt(Run::start));
       schedules.add(
-          Schedule.planned(
-              new Course(part, calls.array(), draft.runs().toArray(Run[]::new))));
+          Schedule.planned(new Course(part, calls.array(), draft.runs().toArray(Run[]::new))));
     });
   }
 }

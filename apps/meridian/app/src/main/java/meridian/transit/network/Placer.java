@@ -43,7 +43,8 @@ final class Placer {
     if (id.isEmpty()) {
       Part part =
           partWith(it -> it.route(report.route()) != NONE)
-              .orElseThrow(() -> new BadInputException("it names neither a trip nor a known route"));
+              .orElseThrow(
+                  () -> new BadInputException("it names neither a trip nor a known route"));
       return planned(part, part.trip(byRoute(part).id()));
     }
     Optional<Part> part = partWith(it -> it.trip(id) != NONE);
@@ -51,7 +52,8 @@ final class Placer {
     return switch (report.kind()) {
       case CANCELLED -> new Placement(order, unplanned(id, NONE), NONE, null, null);
       case ADDED ->
-          throw new BadInputException("an added trip needs two stops, each with a stop_id and a time");
+          throw new BadInputException(
+              "an added trip needs two stops, each with a stop_id and a time");
       default -> throw unknown("trip", id);
     };
   }
@@ -70,7 +72,8 @@ final class Placer {
       count++;
     }
     if (count > 1) {
-      throw new BadInputException("several timetables have these ids; choose one with timetable=NAME");
+      throw new BadInputException(
+          "several timetables have these ids; choose one with timetable=NAME");
     }
     return Optional.ofNullable(found);
   }
@@ -107,7 +110,8 @@ final class Placer {
     if (trip.repeats() && report.start().isEmpty()) {
       throw new BadInputException("a trip of frequencies.txt needs a start_time");
     }
-    int start = isCopy || trip.repeats() ? report.start().orElse(trip.starts()[0]) : trip.starts()[0];
+    int start =
+        isCopy || trip.repeats() ? report.start().orElse(trip.starts()[0]) : trip.starts()[0];
     String id = report.copy().isEmpty() ? trip.id() : report.copy();
     int place = isCopy ? NONE : course.placeOf(trip, start);
     Run plan =
@@ -174,7 +178,9 @@ final class Placer {
     int next = 0;
     for (Call call : report.calls()) {
       int place =
-          call.sequence() == NONE ? byStop(part, pattern, call, next) : bySequence(part, pattern, call);
+          call.sequence() == NONE
+              ? byStop(part, pattern, call, next)
+              : bySequence(part, pattern, call);
       calls[place] = call;
       next = place + 1;
     }
@@ -240,7 +246,8 @@ final class Placer {
       }
     }
     if (nearest != NONE) return nearest;
-    throw new BadInputException("the trip does not run within a day of the report; give start_date");
+    throw new BadInputException(
+        "the trip does not run within a day of the report; give start_date");
   }
 
   private static int utcDay(long instant) {

@@ -97,7 +97,8 @@ public final class Stops {
   public List<Integer> near(Position centre, int metres) {
     double north = 1e6 * metres / Earth.METRES_PER_DEGREE + 1;
     double east = north / Earth.eastScale(Math.min(89e6, Math.abs(centre.latitude()) + north));
-    var box = new Envelope(centre.longitude(), centre.longitude(), centre.latitude(), centre.latitude());
+    var box =
+        new Envelope(centre.longitude(), centre.longitude(), centre.latitude(), centre.latitude());
     box.expandBy(east, north);
     List<Integer> found = new ArrayList<>();
     positions.query(

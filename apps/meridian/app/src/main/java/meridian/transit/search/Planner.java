@@ -28,14 +28,16 @@ public final class Planner {
   /** The quickest way from one end to a stop that is the other, or the other way round. */
   public static Optional<Direct> direct(End from, End to) {
     List<Direct> ways = new ArrayList<>();
-    from.stops().forEach((stop, first) -> {
-      Access last = to.stops().get(stop);
-      if (last != null && last.mode() == Access.Mode.NONE) {
-        if (first.mode() != Access.Mode.DRIVE) ways.add(new Direct(first, last.from()));
-      } else if (last != null && first.mode() == Access.Mode.NONE) {
-        ways.add(new Direct(new Access(first.from(), last.mode(), last.seconds()), last.from()));
-      }
-    });
+    from.stops()
+        .forEach((stop, first) -> {
+          Access last = to.stops().get(stop);
+          if (last != null && last.mode() == Access.Mode.NONE) {
+            if (first.mode() != Access.Mode.DRIVE) ways.add(new Direct(first, last.from()));
+          } else if (last != null && first.mode() == Access.Mode.NONE) {
+            ways.add(
+                new Direct(new Access(first.from(), last.mode(), last.seconds()), last.from()));
+          }
+        });
     return ways.stream().min(Comparator.comparingInt(it -> it.way().seconds()));
   }
 
@@ -48,7 +50,8 @@ public final class Planner {
    */
   public List<Journey> journeys(
       End from, End to, Optional<Direct> direct, boolean forward, long instant, int seconds) {
-    List<Journey> found = search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
+    List<Journey> found =
+        search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
     return found.stream()
         .map(first -> {
           if (first.rides() == 0) return first;
@@ -73,7 +76,8 @@ public final class Planner {
     if (direct.isPresent() && direct.get().way().seconds() < best) {
       best = direct.get().way().seconds();
       long departure = forward ? instant : instant - best;
-      List<Leg> legs = way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
+      List<Leg> legs =
+          way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
       found.add(new Journey(departure, departure + best, legs));
     }
     var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, best);
@@ -119,7 +123,8 @@ public final class Planner {
     Journey.Ride first = rides.getFirst();
     Access start = Objects.requireNonNull(from.stops().get(first.from().stop()));
     List<Leg> legs =
-        new ArrayList<>(way(start, start.from(), first.from(), first.departure() - start.seconds()));
+        new ArrayList<>(
+            way(start, start.from(), first.from(), first.departure() - start.seconds()));
     legs.add(first);
     for (int i = 1; i < rides.size(); i++) {
       Journey.Ride before = rides.get(i - 1);
@@ -131,7 +136,11 @@ public final class Planner {
                 : hops.get(i - 1).ready() - hops.get(i).time();
         legs.add(
             new Journey.Way(
-                before.to(), next.from(), Access.Mode.WALK, before.arrival(), before.arrival() + seconds));
+                before.to(),
+                next.from(),
+                Access.Mode.WALK,
+                before.arrival(),
+                before.arrival() + seconds));
       }
       legs.add(next);
     }
@@ -151,7 +160,13 @@ public final class Planner {
     int board = Math.min(hop.enter(), hop.leave());
     int alight = Math.max(hop.enter(), hop.leave());
     return new Journey.Ride(
-        spot(hop, board), spot(hop, alight), hop.course(), hop.run(), hop.convoy().dayStart(), board, alight);
+        spot(hop, board),
+        spot(hop, alight),
+        hop.course(),
+        hop.run(),
+        hop.convoy().dayStart(),
+        board,
+        alight);
   }
 
   private Spot spot(Hop hop, int call) {

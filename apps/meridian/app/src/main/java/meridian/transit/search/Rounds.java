@@ -86,9 +86,11 @@ final class Rounds {
     this.origin = origin;
     this.bound = bound;
     marks = new Mark[(berths.count() >> PAGE_BITS) + 1][];
-    start.stops().forEach((stop, way) -> {
-      for (int berth : berths.at(stop)) ready(berth, way.seconds(), null);
-    });
+    start
+        .stops()
+        .forEach((stop, way) -> {
+          for (int berth : berths.at(stop)) ready(berth, way.seconds(), null);
+        });
   }
 
   void lowerBound(int time) {
@@ -159,9 +161,11 @@ final class Rounds {
             schedule.course.part().timetable.zone(),
             zone -> zone.getRules().getOffset(Instant.ofEpochSecond(origin)).getTotalSeconds());
     long firstDay =
-        Math.ceilDiv(from + offset - schedule.latest - CLOCK_CHANGE_SECONDS, ServiceDays.DAY_SECONDS);
+        Math.ceilDiv(
+            from + offset - schedule.latest - CLOCK_CHANGE_SECONDS, ServiceDays.DAY_SECONDS);
     long lastDay =
-        Math.floorDiv(to + offset - schedule.earliest + CLOCK_CHANGE_SECONDS, ServiceDays.DAY_SECONDS);
+        Math.floorDiv(
+            to + offset - schedule.earliest + CLOCK_CHANGE_SECONDS, ServiceDays.DAY_SECONDS);
     for (long i = 0; i <= lastDay - firstDay; i++) {
       for (Convoy convoy : schedule.on((int) (forward ? firstDay + i : lastDay - i))) {
         if (convoy.latest() >= from && convoy.earliest() <= to) {

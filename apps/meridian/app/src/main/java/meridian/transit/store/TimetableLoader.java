@@ -40,7 +40,9 @@ public final class TimetableLoader {
 
   /** Refuses feeds that {@link #load} would refuse, and changes nothing. */
   public void check(List<GtfsFeed> feeds, boolean replace) {
-    cluster.find(name).ifPresent(spec -> toLoad(feeds, replace, shelf(TransitSpace.open(cluster, spec))));
+    cluster
+        .find(name)
+        .ifPresent(spec -> toLoad(feeds, replace, shelf(TransitSpace.open(cluster, spec))));
   }
 
   /**

@@ -68,7 +68,8 @@ public final class TransitMirror implements AutoCloseable {
     // A read may fail, which must not leave the builder between two runs.
     List<View<Report>> buckets = new ArrayList<>();
     for (long bucket : BUCKETS) buckets.add(view.at(Report.class, bucket));
-    for (int bucket = 0; bucket < buckets.size(); bucket++) builder.see(bucket, buckets.get(bucket));
+    for (int bucket = 0; bucket < buckets.size(); bucket++)
+      builder.see(bucket, buckets.get(bucket));
     Live live = builder.build(view.version());
     reportCount = live.reportCount;
     return live;

@@ -33,6 +33,7 @@ public final class TransitSpace {
 
   /** The number by which the rules know a feed or an entity. */
   public static long hash(String name) {
-    return ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(StandardCharsets.UTF_8))).getLong();
+    return ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(StandardCharsets.UTF_8)))
+        .getLong();
   }
 }

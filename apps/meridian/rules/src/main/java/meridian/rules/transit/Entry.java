@@ -11,7 +11,13 @@ public sealed interface Entry {
    * @param zone empty where it is the timetable's
    */
   record Stop(
-      String id, String name, int longitude, int latitude, int station, boolean isStation, String zone)
+      String id,
+      String name,
+      int longitude,
+      int latitude,
+      int station,
+      boolean isStation,
+      String zone)
       implements Entry {}
 
   /** A line as riders know it. Its type is GTFS's {@code route_type}. */

@@ -42,7 +42,11 @@ public final class ShelfRules {
         .with(shelves.slot())
         .fire((due, shelf, out) -> {
           Shelf old = shelf.orElse(Shelf.EMPTY);
-          store(new Shelf(old.served(), without(old.pending(), due.editions())), shelf, discards, out);
+          store(
+              new Shelf(old.served(), without(old.pending(), due.editions())),
+              shelf,
+              discards,
+              out);
         });
     rules.rule("discard page", discards).with(pages.slot()).fire((_, page, _) -> page.remove());
   }

@@ -45,7 +45,12 @@ public record TripReport(
    * @param movedTo the stop that is used instead, such as another platform
    */
   public record Call(
-      long sequence, String stop, String movedTo, boolean skipped, Moment arrival, Moment departure) {}
+      long sequence,
+      String stop,
+      String movedTo,
+      boolean skipped,
+      Moment arrival,
+      Moment departure) {}
 
   /** When something happens. */
   public record Moment(Basis basis, long seconds) {
