@@ -245,7 +245,7 @@ class EveryRouteTest {
       update.getTripBuilder().setTripId("tram");
       IntStream.range(0, 30).forEach(_ -> update.addStopTimeUpdateBuilder());
     }
-    return message.build().toByteString().toStringUtf8();
+    return new String(message.build().toByteArray(), StandardCharsets.US_ASCII);
   }
 
   private static String filled(String part) {

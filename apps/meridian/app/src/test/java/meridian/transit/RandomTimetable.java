@@ -104,7 +104,7 @@ public final class RandomTimetable {
           weekdays.stream().map(String::valueOf).collect(Collectors.joining(",")));
       services.add(new HashSet<>());
       for (LocalDate day : firstDay.datesUntil(firstDay.plusDays(DAYS)).toList()) {
-        boolean runs = !day.isAfter(last) && weekdays.get(day.getDayOfWeek().ordinal()) == 1;
+        boolean runs = !day.isAfter(last) && weekdays.get(day.getDayOfWeek().getValue() - 1) == 1;
         if (random.nextInt(4) == 0) {
           runs = random.nextBoolean();
           line("calendar_dates.txt", "c" + service, date(day), runs ? 1 : 2);

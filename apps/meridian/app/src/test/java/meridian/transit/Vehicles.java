@@ -90,6 +90,7 @@ public final class Vehicles {
     return message.build().toByteArray();
   }
 
+  @SuppressWarnings("deprecation") // The specification has since brought REPLACEMENT back.
   private Vehicle happen(TripUpdate.Builder update) {
     Planned plan = planned.get(random.nextInt(planned.size()));
     Vehicle old = plan.vehicle();
@@ -100,20 +101,20 @@ public final class Vehicles {
             .setStartDate(RandomTimetable.date(plan.day()))
             .setStartTime(RandomTimetable.clock(plan.start()));
     String name = "x" + addedCount++;
-    switch (random.nextInt(12)) {
+    return switch (random.nextInt(12)) {
       case 0 -> {
         trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.CANCELED);
-        return new Vehicle(old.key(), old.id(), old.route(), old.trip(), List.of());
+        yield new Vehicle(old.key(), old.id(), old.route(), old.trip(), List.of());
       }
       case 1 -> {
         trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.ADDED)
             .setTripId(name)
             .setRouteId("r" + old.route());
-        return new Vehicle(name, name, old.route(), ANY, ownHalts(old, update));
+        yield new Vehicle(name, name, old.route(), ANY, ownHalts(old, update));
       }
       case 2 -> {
         trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.REPLACEMENT);
-        return new Vehicle(old.key(), old.id(), old.route(), old.trip(), ownHalts(old, update));
+        yield new Vehicle(old.key(), old.id(), old.route(), old.trip(), ownHalts(old, update));
       }
       case 3 -> {
         trip.setScheduleRelationship(TripDescriptor.ScheduleRelationship.DUPLICATED);
@@ -122,17 +123,15 @@ public final class Vehicles {
             .setTripId(name)
             .setStartDate(trip.getStartDate())
             .setStartTime(RandomTimetable.clock(plan.start() + 420));
-        return new Vehicle(
+        yield new Vehicle(
             name,
             name,
             old.route(),
             old.trip(),
             old.halts().stream().map(it -> late(it, it.stop(), 420, true)).toList());
       }
-      default -> {
-        return new Vehicle(old.key(), old.id(), old.route(), old.trip(), delayed(old, update));
-      }
-    }
+      default -> new Vehicle(old.key(), old.id(), old.route(), old.trip(), delayed(old, update));
+    };
   }
 
   private List<Halt> ownHalts(Vehicle near, TripUpdate.Builder update) {

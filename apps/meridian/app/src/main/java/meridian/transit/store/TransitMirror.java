@@ -92,7 +92,7 @@ public final class TransitMirror implements AutoCloseable {
     if (bytesOf(wanted) > MOST_BYTES) {
       throw new BadInputException(
           "the timetables need a heap of %,d MiB; start the service with more, as with BLACKBOARD_JAVA_OPTS=-Xmx16g"
-              .formatted(bytesOf(wanted) * 4 >> 20));
+              .formatted((bytesOf(wanted) * 4) >> 20));
     }
     Map<Edition, Timetable> next = new HashMap<>();
     var reading = view.keep(new CompletableFuture<Boolean>());
