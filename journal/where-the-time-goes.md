@@ -11,3 +11,73 @@ account of it since is a model's. One machine cannot repeat the run, since its t
 4. What sets the lookups' p99 of 44 ms?
 
 The run keeps that one's machines, so that the two can be compared. Memory sets the number of nodes, and fewer services would be so busy that they answered the last question themselves.
+
+## How it is measured
+
+The earlier runs patched the coordinator to print its steps. That gave a stage's length, and nothing of who was late or why.
+
+| Option | Verdict |
+|---|---|
+| Histograms only | Kept for operators, as `stage_seconds`. A histogram cannot say who was last in one run, or what that machine was losing then. |
+| Each leader's times in its report | A new field on the wire, gated by a level, for something that only a benchmark reads. |
+| Flight Recorder events | Not built. Its files need a reader in Java, and the tables also need `/proc` and a common clock. |
+| **Lines in a file for each process, joined afterwards** | Chosen. No format changes, and without the variable a batch pays one test for null. |
+
+The machines' clocks differ by milliseconds, which is a stage's whole opening. So each machine asks an idle one the time 25 times a second, and takes its lead from the quickest answer in each 10 s.
+Those round trips turned out to explain the lookups too. [The manual](../docs/internals/where-the-time-goes.md) defines the columns.
+
+## The first table
+
+f833632f, on `generated:2000000000:58` (1,988,989,449 edges) with TLS, three replicas and 256 partitions. **This is the full size:** 400,000 updates and 500,000 lookups a second for 600 s, on 42 nodes of 5 cores
+and 57 services of 8 in 19 regions, with 24 drivers. One node was cut off and killed at 212 s, and another joined at 412. No request failed. CHECKED1
+The machines were virtual, their speeds vary, and their traffic goes through tunnels that take about 1.3 of a service's cores.
+
+Times are in ms. A phase's are means from its opening, and the shares are of the time up to the 90%, for the machines that had finished by then.
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Waiting: a core | its input | others | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Until the run is cut | | | | 230 | | | | | | 100% | Runs keep 1.25 times the slowest tier apart. |
+| Doors | 15 | 12 | 49 | 67 | 4% | 13% | 1% | 1% | 15% | 66% | Three doors have all the work; their commits 49% |
+| Levels 0 to 2 | 39 | 55 | 84 | 136 | 33% | 8% | 1% | 18% | 7% | 34% | Busy cores 56%, stolen time 30% |
+| Level 3 | 30 | 31 | 47 | 73 | 40% | 12% | 1% | 6% | 8% | 33% | Stolen time 43%, busy cores 17% |
+| Level 4 | 30 | 41 | 60 | 88 | 42% | 15% | 1% | 5% | 5% | 33% | Stolen time 47%, slower tasks 20% |
+| Level 5 | 26 | 73 | 104 | 134 | 51% | 9% | 1% | 6% | 4% | 31% | More work 29%, stolen time 25% |
+| Level 6 | 26 | 51 | 75 | 100 | 41% | 15% | 1% | 5% | 5% | 33% | Stolen time 22%, busy cores 22%, more work 18% |
+| Level 7 | 17 | 58 | 92 | 113 | 38% | 14% | 1% | 4% | 4% | 39% | More work 44%, its commit 16% |
+| Level 8 | 8 | 76 | 136 | 137 | 40% | 13% | 0% | 4% | 4% | 38% | More work 76% |
+| Level 9 | 5 | 114 | 162 | 162 | 43% | 13% | 0% | 4% | 3% | 36% | More work 37%, slower tasks 28% |
+| Level 10 | 2 | 99 | 124 | 124 | 61% | 17% | 0% | 5% | 6% | 11% | Stolen time, more work and slower tasks, 23% each |
+| Level 11 | 5 | 9 | 67 | 67 | 13% | 9% | 1% | 2% | 6% | 69% | One of them has the root. |
+| Reports, and lines for a tier | | | | 69 | | | | | | | |
+| Services show the run | 57 | 101 | 122 | 226 | | | | | | | Stolen time 89%. The first 56 ms are the announcement. |
+| **Freshness, the mean** | | | | **1,728** | | | | | | | **The limit is about 110.** |
+
+| Single requests | Typical | Slowest 1% | Worst | Limit | The slowest 1% |
+|---|--:|--:|--:|--:|---|
+| Freshness | 1,655 | 4,424 | 8,847 | 110 | The joiner's first leads. Between the death and the join it was 2,392. |
+| Acknowledgements | 48 | 367 | 1,933 | 6 | Not traced. A request waits for three doors, and for each cut to pass 15 machines. |
+| Lookups between pairs | 5.4 | 75 | 2,818 | 2.1 | 83% came from a driver whose machine was losing a fifth of its time or more. |
+
+**The limit.** A round trip took 2 ms and a sync 0.3. An acknowledgement needs two round trips and a commit, and a lookup one round trip and its 92 µs of HTTP threads.
+For freshness, a run's batches used 9.7 core-seconds, which is 46 ms on the nodes' 210 cores. Runs could then follow each other that closely, so an update would wait 23 ms for its own.
+Add 15 hops of 1 ms, one commit, and the services' 200 ms of patching on 8 cores. This keeps today's amount of work in a run and takes bandwidth as free, so it is an estimate.
+**While a cell has only one core, the limit is over 700 ms:** the longest share of each stage computes for 690 ms in all.
+
+### What it shows
+
+The last partitions of a run's eleven stages spent 637 ms computing, 246 in commits beyond the disk, 217 waiting for a core, 96 for their input, and 7 on disk.
+
+- **The chain computes.** That was not the expected answer, since the nodes were only 38% busy. But from level 7 up the same two or three partitions are last in most runs, each with a wide cell on one core, while 200 others idle.
+  The tail from the 90% to the last is only 200 ms of the run's 1,272.
+- **Smaller runs gain little.** The chain computed for 581 ms in runs of 105,000 updates, 671 at 150,000, and 742 at 190,000. My first advice from this table, to shorten the runs, was wrong.
+- **A commit is bytes, not disk.** The top's entries have 1 to 2 MB, and take 25 to 34 ms.
+- **Stolen time moves in minutes.** A machine's loss correlates with its own later one by 0.94 after half a second, 0.76 after 10 s, 0.55 after a minute and 0.46 after two. Four nodes in 43 lost over an eighth.
+- **A slow node's leads all go to its two partners,** since replicas form fixed triples. One such partner led ten partitions, lost 2% of its time, and caused 17% of the tail of the wide stages: more than any robbed machine.
+- **A joiner's first leads set the freshness p99.** It took five within 3 s, with no rule compiled. Its batches computed ten times as long as usual and waited twice that for a core, behind 18 core-seconds of compiling.
+  Three runs took 2 s each in one stage or two. [Practice](a-node-that-joins.md) did nothing, probably because a later tier's committed state holds no waiting triggers.
+- **An announcement takes 56 ms** at the median, from the run's end: three commits in a row. All services hear it within a millisecond, and their own step takes 24.
+- **The lookups' tail is mostly the drivers'.** One of the 24 lost 33% of its time and had a p99 of 467 ms; ten had 25 or less. Where neither end's machine was losing a tenth, which held for 71% of lookups, the p99 was 21 ms.
+  It was 82 during a service's collections and 88 while it took up a run, against 75 at all times. So the earlier guess, that bursts of patches make the tail, was wrong.
+- Services ran 46 cores for HTTP, 31 for collections, 28 for patching and 18 for the client's loop. A third of them had huge pages, which made them warm in 53 s and not 78, and gained nothing under load.
+
+The load took 443 s. When all 57 services then filled their caches at once, nodes missed each other's beats for about 20 s. One service was profiled for 20 s, just after the join.

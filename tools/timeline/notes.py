@@ -82,6 +82,10 @@ class Machine:
         """Shares of its cores' time, and bytes a second, in the samples that cover a stretch."""
         first = max(0, bisect.bisect_right(self.times, start) - 1)
         last = min(len(self.times) - 1, bisect.bisect_left(self.times, end))
+        return self.use_between(first, last)
+
+    @functools.cache
+    def use_between(self, first: int, last: int) -> dict[str, float]:
         if first >= last:
             return dict.fromkeys(("busy", "stolen", "in", "out", "disk"), math.nan)
         gains = [new - old for old, new in zip(self.counters[first], self.counters[last])]

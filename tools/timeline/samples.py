@@ -102,10 +102,11 @@ def print_lookups(job: Job) -> None:
     met = {id(it) for name in tests for it in groups[name]}
     groups["none of those"] = [it for it in lookups if id(it) not in met]
     slow = quantile((it.delay() for it in lookups), 0.99)
+    slow_count = sum(it.delay() >= slow for it in lookups)
 
     def row(name: str, some: list[Lookup]) -> list[object]:
         delays = [it.delay() for it in some]
-        slowest = sum(delay >= slow for delay in delays) / sum(it.delay() >= slow for it in lookups)
+        slowest = sum(delay >= slow for delay in delays) / slow_count
         shares = f"{len(some) / len(lookups):.1%}", f"{slowest:.0%}"
         return [name, *shares, quantile(delays, 0.5), quantile(delays, 0.99)]
 

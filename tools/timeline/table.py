@@ -6,6 +6,7 @@ with xz. docs/internals/where-the-time-goes.md explains the columns.
 """
 
 import argparse
+import gc
 from pathlib import Path
 
 import machines
@@ -20,6 +21,8 @@ def main() -> None:
     parser.add_argument("--seconds", nargs=2, type=float, metavar=("FROM", "TO"), help="only these")
     parser.add_argument("--fault-at", action="append", type=float, default=[], metavar="SECOND")
     options = parser.parse_args()
+    # It would walk millions of lines again and again, and find no garbage.
+    gc.disable()
     job = Job(options.folders)
     if options.seconds:
         job.start, job.end = (job.zero + 1000 * second for second in options.seconds)
