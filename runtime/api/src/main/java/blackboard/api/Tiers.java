@@ -18,4 +18,12 @@ public interface Tiers {
    * left any row of this table in tier 0. In such a run a task may emit to an earlier tier.
    */
   void joinWhile(Table<?, ?> table);
+
+  /**
+   * Lets a task of stage 0 start before the earlier tiers have ended its run, so that a slow
+   * partition holds up only those that it sends to. A partition still waits for those that have
+   * lately sent to it. But a tuple from another may come after the tasks at its key have run, so
+   * {@link Bag#gather} may see a run's tuples in several parts. Readers see only whole runs.
+   */
+  void inAnyOrder();
 }

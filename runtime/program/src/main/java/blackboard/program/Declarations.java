@@ -44,6 +44,7 @@ public final class Declarations implements Rules {
   private List<Integer> shares = PartitionTable.ONE_TIER;
   private List<Integer> sharesInPlace = List.of();
   private boolean madeKeys;
+  private boolean tiersInAnyOrder;
   private final List<TupleType> joiners = new ArrayList<>();
   private boolean closed;
   private boolean earlyEdition;
@@ -75,6 +76,7 @@ public final class Declarations implements Rules {
         rules(),
         queries,
         joiners,
+        tiersInAnyOrder,
         paceMillis,
         dataVersion);
   }
@@ -257,6 +259,12 @@ public final class Declarations implements Rules {
               && type.keying().tier() <= 0,
           "only a table that this program has declared, with keys in tier 0, can join the tiers");
       joiners.add((TupleType) table);
+    }
+
+    @Override
+    public void inAnyOrder() {
+      require(true, "");
+      tiersInAnyOrder = true;
     }
   }
 

@@ -28,6 +28,7 @@ public final class Schema {
   private final List<QueryDef> queries;
   private final List<TupleType> joiners;
   private final List<IndexKeys> indexes;
+  private final boolean tiersInAnyOrder;
   private final long paceMillis;
   private final int dataVersion;
   private final Optional<WritersLimit> writersLimit;
@@ -44,8 +45,10 @@ public final class Schema {
       List<RuleDef> rules,
       List<QueryDef> queries,
       List<TupleType> joiners,
+      boolean tiersInAnyOrder,
       long paceMillis,
       int dataVersion) {
+    this.tiersInAnyOrder = tiersInAnyOrder;
     this.dataVersion = dataVersion;
     this.paceMillis = paceMillis;
     this.joiners = List.copyOf(joiners);
@@ -90,7 +93,7 @@ public final class Schema {
     List<RuleDef> one =
         rules.stream().filter(it -> it.name().equals(rule)).map(it -> it.onlyFor(trigger)).toList();
     return new Schema(
-        program, layout, types, placeCodes, one, queries, joiners, paceMillis, dataVersion);
+        program, layout, types, placeCodes, one, queries, joiners, tiersInAnyOrder, paceMillis, dataVersion);
   }
 
   PlaceCode placeCodeOf(TupleType type) {
@@ -144,6 +147,11 @@ public final class Schema {
   /** The tables whose rows make all tiers work through a run together. */
   public List<TupleType> joiners() {
     return joiners;
+  }
+
+  /** Whether a task may start before the earlier tiers have ended its run. */
+  public boolean tiersInAnyOrder() {
+    return tiersInAnyOrder;
   }
 
   /** Whether the space has gained tiers that this program does not declare. */

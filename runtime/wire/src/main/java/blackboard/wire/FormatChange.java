@@ -59,6 +59,8 @@ public enum FormatChange {
   COLUMN_PATCHES(7),
   /** A leader that is behind says so, and grants room for whole writes. */
   ADMISSION_BY_DELAY(7),
+  /** A later tier enters a run ahead of its turn, and senders say when they are done. */
+  TIERS_AHEAD(7),
   ;
 
   private final int level;

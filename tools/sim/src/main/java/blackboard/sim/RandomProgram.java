@@ -229,6 +229,10 @@ record RandomProgram(
       pace(rules);
       var draft = new Draft(rules, declared.across(keyCount));
       draft.declareRules();
+      // Each revision draws it anew, so deploys meet tiers that have gone ahead.
+      if (mix(seed, 20L + revision) % 4 != 0) {
+        declared.inAnyOrder();
+      }
       if (seed % 2 == 0) {
         declared.joinWhile(draft.table(FLAT));
       }

@@ -1,5 +1,6 @@
 package blackboard.client.deploy;
 
+import blackboard.api.Tiers;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.client.BlackboardException.Reason;
@@ -19,6 +20,7 @@ public final class LevelCheck {
   private static final List<NewMethod> NEW_METHODS =
       List.of(
           new NewMethod(Bag.class, "refuseWrites", FormatChange.REFUSED_WRITES),
+          new NewMethod(Tiers.class, "inAnyOrder", FormatChange.TIERS_AHEAD),
           new NewMethod(Out.class, "mayEmit", FormatChange.ASKING_BEFORE_EMITS),
           new NewMethod(Out.class, "retried", FormatChange.RETRY_MARKS));
 

@@ -86,4 +86,13 @@ public sealed interface Message {
   /** Whatever these announcements bring lies in the channel's first so many chunks. */
   @Since(7)
   record Settled(List<AnnouncementId> ids, long chunks) implements Message {}
+
+  /**
+   * Its sender expects to send a later tier no more in a run. That is only a guess.
+   *
+   * @param chunks how many the channel has by then
+   * @param goesOn whether it will say the same of the next run, even if it sends nothing then
+   */
+  @Since(7)
+  record Done(long run, long chunks, boolean goesOn) implements Message {}
 }

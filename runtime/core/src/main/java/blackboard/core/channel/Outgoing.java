@@ -163,7 +163,7 @@ public final class Outgoing implements OtherLeaders {
     for (Addressed addressed : messages) {
       boolean prompt =
           switch (addressed.message) {
-            case Message.Data _, Message.Ack _, Message.Poke _ -> false;
+            case Message.Data _, Message.Ack _, Message.Poke _, Message.Done _ -> false;
             case Message.Announce _, Message.Expecting _ -> false;
             case Message.AskOutcome _, Message.Settled _ -> false;
             case Message.Progress _, Message.Claim _, Message.Inquiry _, Message.Stand _ -> true;

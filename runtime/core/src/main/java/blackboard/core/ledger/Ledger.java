@@ -1,5 +1,6 @@
 package blackboard.core.ledger;
 
+import java.util.HashMap;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -38,6 +39,9 @@ public final class Ledger {
   /** Turns count from above any revision, so that time does not fall as a space gains tiers. */
   private static final long FIRST_TURN = 1 << 20;
 
+  /** A receiver waits for a sender's mark for as long, so one that sends now and then is known. */
+  private static final int LEAST_RUNS_OF_A_DUE = 8;
+
   private final Context context;
   private final long firstVersion;
   private final LifeAfterLoss life;
@@ -54,6 +58,9 @@ public final class Ledger {
 
   /** By receiver. */
   private final Map<Integer, Due> dues = new TreeMap<>();
+
+  /** By receiver, a run no earlier than that of its due's last chunk. */
+  private final Map<Integer, Long> runsOfDues = new HashMap<>();
 
   /**
    * By run, a time before the first client's write for it was saved here. It stands in for the
@@ -88,6 +95,7 @@ public final class Ledger {
     deferred = savedPast.deferred();
     deferredStage = savedPast.deferredStage();
     savedPast.dues().forEach(due -> dues.put(due.to(), due));
+    dues.keySet().forEach(to -> runsOfDues.put(to, phase.version()));
     endings = savedPast.endings();
     context.joint = phase.joint() || context.table.tiers() == 1;
     admittedMillis = meta.admittedMillis();
@@ -146,9 +154,10 @@ public final class Ledger {
       late = unsettled;
       parkedBefore = Tuples.parkedCount(context.store);
     }
-    if (!next.isSameStage(phase)) {
+    if (!next.isSameStage(phase) && !phase.isSealedBy(next)) {
       // Until now even an acknowledged one told the coordinator whom the next stage concerns.
-      dues.values().removeIf(isAcknowledged);
+      dues.values().removeIf(due -> isAcknowledged.test(due) && !keepsDueIn(next.version(), due));
+      runsOfDues.keySet().retainAll(dues.keySet());
       deferredStage = Report.NO_STAGE;
     }
     context.logicalTime = Math.max(context.logicalTime, earliestTime(next));
@@ -162,6 +171,22 @@ public final class Ledger {
     }
     phase = next;
     return admits;
+  }
+
+  /**
+   * Whether a due to a later tier outlasts its acknowledgement until some run. A tier that works
+   * ahead accepts chunks after its last logged step. Any coordinator must still name those in the
+   * seal, or a deposed leader that never got them could report that it has nothing to do. No tier
+   * is more runs behind another than there are tiers.
+   */
+  public boolean keepsDueIn(long run, Due due) {
+    return isForLaterTier(due)
+        && run - runsOfDues.getOrDefault(due.to(), run)
+            <= Math.max(LEAST_RUNS_OF_A_DUE, context.table.tiers());
+  }
+
+  public boolean isForLaterTier(Due due) {
+    return context.table.tierOf(due.to()) > context.tier;
   }
 
   /**
@@ -352,6 +377,7 @@ public final class Ledger {
   /** Notes that a partition is owed so many chunks, with tasks from some stage of this tier on. */
   public void noteDue(int to, long count, int stage) {
     dues.put(to, new Due(context.partition, to, count));
+    runsOfDues.put(to, phase.version());
     deferredStage = Math.min(deferredStage, stage);
   }
 

@@ -28,13 +28,13 @@ public record Meta(
     Balance late,
     @Since(7) long enteredMillis) {
   /** A {@link Phase} as it is stored. */
-  record Place(long version, int stage, long closed, int revision, boolean paused) {
+  record Place(long version, int stage, long closed, int revision, boolean paused, @Since(7) boolean ahead) {
     Place(Phase phase) {
-      this(phase.version(), phase.stage(), phase.closed(), phase.revision(), phase.paused());
+      this(phase.version(), phase.stage(), phase.closed(), phase.revision(), phase.paused(), phase.ahead());
     }
 
     Phase phase(boolean joint) {
-      return new Phase(version, stage, closed, revision, paused, joint);
+      return new Phase(version, stage, closed, revision, paused, joint, 0, ahead);
     }
   }
 

@@ -128,6 +128,10 @@ final class Leader {
         calls.hearOfOutputs(from, mail.message());
         return;
       }
+      case Message.Done done -> {
+        parts.endMarks.hear(from, done);
+        return;
+      }
       case Message.Progress(Signal.WhichRun asked) -> {
         parts.runQuestions.hear(from, asked);
         return;
@@ -427,7 +431,9 @@ final class Leader {
     if (decides || engine.owesMerges() || parts.blockers.ofRun() != Blockers.OfRun.NONE) {
       return;
     }
-    parts.opening.pass(ledger.phase(), engine, batch.mostBytes);
+    if (!parts.awaitsEarlierTiers()) {
+      parts.opening.pass(ledger.phase(), engine, batch.mostBytes);
+    }
     if (parts.isStageOpen()) {
       batch.run(engine, receivers);
     }
@@ -513,6 +519,9 @@ final class Leader {
         && !phase.isAdmitted()
         && calls.needsRunSoon()) {
       tracker.hurry(phase.nextRun());
+    }
+    if (parts.tiersGoAhead() && phase.isAdmitted() && !phase.paused() && own.hasNothingLeft()) {
+      parts.endMarks.mark();
     }
     long dueMillis = tracker.report(own, asks, loaded);
     outgoing.flush(phase, parts.pace.lingerMillis());

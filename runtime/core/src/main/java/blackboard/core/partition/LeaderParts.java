@@ -1,6 +1,11 @@
 package blackboard.core.partition;
 
 import blackboard.core.admission.Admission;
+import blackboard.wire.FormatChange;
+import java.util.Optional;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Due;
+import blackboard.core.channel.EndMarks;
 import blackboard.core.channel.ChannelPace;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
@@ -53,6 +58,7 @@ final class LeaderParts {
   final Regrouper regrouper;
   final IndexBuilder indexBuilder;
   final Tracker tracker;
+  final EndMarks endMarks;
   final Opening opening;
   final Cutting cutting;
   final RunQuestions runQuestions;
@@ -96,7 +102,8 @@ final class LeaderParts {
     indexBuilder = new IndexBuilder(context, ledger, surroundings);
     tracker =
         new Tracker(context, ledger, log, outgoing, revisions, new StageClock(surroundings), term);
-    opening = new Opening(context, receivers, tracker::opening);
+    endMarks = new EndMarks(context.partition, ledger, outgoing);
+    opening = new Opening(context, receivers, this::owedIn);
     cutting = new Cutting(context, outgoing);
     runQuestions = new RunQuestions(ledger, outgoing);
     runTimes = new RunTimes(context, ledger, outgoing);
@@ -127,7 +134,29 @@ final class LeaderParts {
 
   /** Whether tasks may run and chunks be accepted, as far as the stage's opening goes. */
   boolean isStageOpen() {
-    return !isInRuns() || opening.isPassed(ledger.phase());
+    return !isInRuns() || opening.isPassed(ledger.phase()) || awaitsEarlierTiers();
+  }
+
+  private Optional<List<Due>> owedIn(Phase phase) {
+    return phase.ahead() ? endMarks.owedIn(phase.version()) : tracker.opening(phase);
+  }
+
+  /**
+   * Whether it has entered a run ahead of its turn, and may not start yet. As in a pause, it still
+   * accepts what cannot wait, since a full channel would keep an earlier tier from ever ending.
+   */
+  boolean awaitsEarlierTiers() {
+    Phase phase = ledger.phase();
+    return phase.ahead()
+        && (phase.paused()
+            || !tiersGoAhead()
+            || !(opening.isPassed(phase) || opening.isReady(phase)));
+  }
+
+  boolean tiersGoAhead() {
+    return engine != null
+ && engine.schema().tiersInAnyOrder()
+ && context.level().has(FormatChange.TIERS_AHEAD);
   }
 
   /** Starts to ready the store for this code. */
@@ -180,7 +209,7 @@ final class LeaderParts {
   }
 
   boolean mayStartTasks() {
-    return !ledger.phase().paused() && isAtPhasesRevision();
+    return !ledger.phase().paused() && isAtPhasesRevision() && !awaitsEarlierTiers();
   }
 
   boolean isInRuns() {

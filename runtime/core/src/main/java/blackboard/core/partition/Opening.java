@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a partition from starting a stage until it has accepted the chunks that it is owed. Until
  * then it runs no task and lends no row, even if another partition's chunk has told it of the
  * stage. Nothing is stored: a new leader is told the opening again.
+ *
+ * <p>Before a run's seal, the senders' own marks stand in for the opening.
  */
 final class Opening {
   private final Context context;
@@ -34,7 +36,7 @@ final class Opening {
   }
 
   boolean isKnown(Phase phase) {
-    return isPassed(phase) || owed.apply(phase).isPresent();
+    return phase.ahead() || isPassed(phase) || owed.apply(phase).isPresent();
   }
 
   /** Whether all that is owed has come. Taking in less would only cost an entry. */

@@ -118,7 +118,9 @@ final class OwnReport {
     Engine current = parts.currentEngine();
     Phase phase = ledger.phase();
     String what;
-    if (current == null || !(parts.mayStartTasks() || phase.paused())) {
+    if (current != null && !phase.paused() && parts.awaitsEarlierTiers()) {
+      what = "waits for the earlier tiers";
+    } else if (current == null || !(parts.mayStartTasks() || phase.paused())) {
       what = awaitedRevision();
     } else if (parts.blockers.takerBlocksQuiet(parts.mayStartTasks() ? current : null)) {
       what = "waits to hear whether a taker keeps its tuples";

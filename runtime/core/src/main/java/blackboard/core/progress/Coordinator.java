@@ -97,6 +97,11 @@ public final class Coordinator {
     protocol.pace(mostMillis);
   }
 
+  /** Sets whether the program lets a later tier enter a run ahead of its turn. */
+  public void letTiersGoAhead(boolean isAllowed) {
+    protocol.letTiersGoAhead(isAllowed);
+  }
+
   /** Notes the dues that came with a report. */
   public void heard(List<Due> dues) {
     protocol.heard(dues);
@@ -147,7 +152,7 @@ public final class Coordinator {
       boolean unfinished =
           !reports.get(tier).current()
               || question != Signal.NO_QUESTION
-              || (standing.tiers() > 1 && !reports.get(tier).isSettledWithinTier())
+              || (standing.tiers() > 1 && !phase.ahead() && !reports.get(tier).isSettledWithinTier())
               || reports.get(tier).cuts().waiting().holdsUpNextCut()
               || endAwaited
               || phase.paused()

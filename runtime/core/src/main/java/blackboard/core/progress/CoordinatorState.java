@@ -41,18 +41,18 @@ public record CoordinatorState(List<Phase> phases, List<Ending> endings) {
    */
   public boolean mayHaveTold(int tier, Phase theirs) {
     Phase ours = phases.get(tier);
-    return !ours.mustLog(theirs)
-        || (ours.isJustBefore(theirs) && theirs.nextRun() <= phases.get(tier - 1).nextRun());
+    boolean isInTurn = theirs.nextSealedRun() <= phases.get(tier - 1).nextSealedRun();
+    return ours.mustLog(theirs) ? ours.isJustBefore(theirs) && isInTurn : !ours.ahead() || isInTurn;
   }
 
   /**
-   * A tier that has yet to end a run which the next has begun, or -1. A tier is told to begin
+   * A tier that has yet to end a run which the next has sealed, or -1. A tier is told so
    * before that is logged, so this is what a coordinator's successor may find.
    */
   int overtakenTier() {
     for (int tier = 0; tier + 1 < tiers(); tier++) {
       Phase next = phases.get(tier + 1);
-      if (next.isAdmitted() && !next.joint() && phases.get(tier).closed() < next.version()) {
+      if (next.isSealed() && !next.joint() && phases.get(tier).closed() < next.version()) {
         return tier;
       }
     }
@@ -65,7 +65,7 @@ public record CoordinatorState(List<Phase> phases, List<Ending> endings) {
    */
   public boolean mayKeepEnd(int tier) {
     Phase phase = phases.get(tier);
-    return !phase.isAdmitted() && !phase.paused() && last().nextRun() <= phase.closed();
+    return !phase.isAdmitted() && !phase.paused() && last().nextSealedRun() <= phase.closed();
   }
 
   /** A tier ends its run, with this report. */

@@ -13,6 +13,10 @@ import java.util.Optional;
  * on earlier runs. A later tier admits a run once the tier before has ended it, and its {@link
  * Openings opening} names the chunks to wait for. So the serial order is by run, then by tier. A
  * <i>joint</i> run is admitted, staged and ended by all tiers at once, with no other run open.
+ *
+ * <p>If the program allows it, a later tier enters a run {@link Phase#ahead ahead} of its turn, and
+ * its partitions start when they see fit. The opening then only seals the run. It is the same
+ * opening, and only reports from after it can end the stage, so no guess can end a run too soon.
  */
 final class InRuns implements SpaceProtocol {
   private final Spacing spacing;
@@ -23,6 +27,7 @@ final class InRuns implements SpaceProtocol {
   private long wantedRun;
 
   private long dueMillis = Long.MAX_VALUE;
+  private boolean tiersGoAhead;
 
   /** The first run needs no asking, so that a new space has a version to read. */
   InRuns(long firstVersion, PartitionTable table, long term, long nowMillis) {
@@ -49,6 +54,11 @@ final class InRuns implements SpaceProtocol {
   }
 
   @Override
+  public void letTiersGoAhead(boolean isAllowed) {
+    tiersGoAhead = isAllowed;
+  }
+
+  @Override
   public long ask(CoordinatorState standing, boolean endAwaited, boolean answered) {
     return openings.ask(standing, answered);
   }
@@ -72,13 +82,17 @@ final class InRuns implements SpaceProtocol {
     if (standing.first().joint()) {
       return nextTogether(standing, Report.sum(reports));
     }
+    Phase first = standing.first();
+    long newestPassedCut = reports.getFirst().current() ? first.nextRun() - 1 : first.closed();
     CoordinatorState next = standing;
     for (int tier = 0; tier < standing.tiers(); tier++) {
       next = advance(next, tier, reports.get(tier));
       Phase phase = next.phases().get(tier);
       // All its partitions reported the last run, so none need have reported its end.
-      if (!phase.isAdmitted() && isUnderWay(next, tier)) {
+      if (!phase.isSealed() && isUnderWay(next, tier)) {
         next = next.with(tier, phase.atStage(0));
+      } else if (tiersGoAhead && mayGoAhead(next, tier, newestPassedCut)) {
+        next = next.with(tier, phase.enteredAhead());
       }
     }
     if (!standing.hasEnding(standing.last().closed())) {
@@ -103,9 +117,21 @@ final class InRuns implements SpaceProtocol {
     return cut(next, nowMillis);
   }
 
+  /**
+   * A tier that is in a run gives its writes the next. So no partition of the first tier may still
+   * be giving them this one.
+   */
+  private static boolean mayGoAhead(CoordinatorState standing, int tier, long newestPassedCut) {
+    Phase phase = standing.phases().get(tier);
+    return tier > 0
+        && !phase.isAdmitted()
+        && phase.version() <= newestPassedCut
+        && phase.version() < standing.phases().get(tier - 1).nextRun();
+  }
+
   private static CoordinatorState advance(CoordinatorState standing, int tier, Report report) {
     Phase phase = standing.phases().get(tier);
-    if (!phase.isAdmitted() || !report.isSettledWithinTier() || report.rulePaused()) {
+    if (!phase.isSealed() || !report.isSettledWithinTier() || report.rulePaused()) {
       return standing;
     }
     return report.lowestStage() != Report.NO_STAGE
@@ -169,7 +195,7 @@ final class InRuns implements SpaceProtocol {
   @Override
   public boolean isUnderWay(CoordinatorState standing, int tier) {
     Phase phase = standing.phases().get(tier);
-    return phase.isAdmitted()
+    return phase.isSealed()
         || (tier > 0 && standing.phases().get(tier - 1).closed() >= phase.version());
   }
 

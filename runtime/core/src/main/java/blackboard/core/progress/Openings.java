@@ -89,11 +89,11 @@ final class Openings {
     for (int tier = 0; tier < phases.size(); tier++) {
       Phase before = phases.get(tier);
       Phase after = next.phases().get(tier);
-      if (!after.isAdmitted()) {
+      if (!after.isSealed()) {
         openings.set(tier, Optional.empty());
       } else if (!after.isSameStage(before)) {
         openings.set(
-            tier, Optional.of(take(tier, after.joint() || after.nextRun() > before.nextRun())));
+            tier, Optional.of(take(tier, after.joint() || after.nextSealedRun() > before.nextSealedRun())));
       }
     }
     phases = next.phases();

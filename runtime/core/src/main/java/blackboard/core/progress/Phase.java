@@ -1,5 +1,7 @@
 package blackboard.core.progress;
 
+import blackboard.wire.codec.Since;
+
 /**
  * How far a space, or one of its tiers, has come. Partition 0 moves it on, and only once every
  * partition has reported the present phase. Every message carries its sender's, and a receiver
@@ -12,6 +14,8 @@ package blackboard.core.progress;
  * @param paused whether no task may start, so that the space can drain and change its revision
  * @param joint whether all tiers work through this run together
  * @param callOffs how many pauses of this revision have been called off
+ * @param ahead whether a later tier has entered the run before the tier before it has ended that.
+ *     It is then in stage 0, which is <i>sealed</i> once all that it is owed can be named.
  */
 public record Phase(
     long version,
@@ -20,12 +24,18 @@ public record Phase(
     int revision,
     boolean paused,
     boolean joint,
-    int callOffs) {
+    int callOffs,
+    @Since(7) boolean ahead) {
   /** The run has not been admitted: writes still join it, and no task runs. */
   public static final int BETWEEN_RUNS = -1;
 
   public Phase(long version, int stage, long closed, int revision, boolean paused, boolean joint) {
     this(version, stage, closed, revision, paused, joint, 0);
+  }
+
+  public Phase(
+      long version, int stage, long closed, int revision, boolean paused, boolean joint, int callOffs) {
+    this(version, stage, closed, revision, paused, joint, callOffs, false);
   }
 
   public static Phase first(long version) {
@@ -37,7 +47,7 @@ public record Phase(
       return this;
     }
     Phase run =
-        other.version > version || (other.version == version && other.stage > stage) ? other : this;
+        other.version > version || (other.version == version && other.rank() > rank()) ? other : this;
     Phase program = hasOlderProgram(other) ? other : this;
     return new Phase(
         run.version,
@@ -46,7 +56,12 @@ public record Phase(
         program.revision,
         program.paused,
         run.joint,
-        program.callOffs);
+        program.callOffs,
+        run.ahead);
+  }
+
+  private int rank() {
+    return 2 * stage - (ahead ? 1 : 0);
   }
 
   boolean isBehind(Phase other) {
@@ -60,13 +75,28 @@ public record Phase(
     return callOffs != other.callOffs ? callOffs < other.callOffs : other.paused && !paused;
   }
 
-  /** Whether another phase is in the run that this one is about to begin, and that is not joint. */
+  /** Whether another phase is in the run that this one is about to begin, in its turn. */
   public boolean isJustBefore(Phase other) {
-    return !isAdmitted() && other.isAdmitted() && version == other.version && !other.joint;
+    return !isAdmitted() && other.isSealed() && version == other.version && !other.joint;
   }
 
   public boolean isSameStage(Phase other) {
-    return version == other.version && stage == other.stage;
+    return version == other.version && rank() == other.rank();
+  }
+
+  /** Whether it is in a run that every earlier tier has ended. */
+  public boolean isSealed() {
+    return isAdmitted() && !ahead;
+  }
+
+  /** Whether the step to another phase only seals this one's stage. */
+  public boolean isSealedBy(Phase next) {
+    return ahead && next.isSameStage(atStage(0));
+  }
+
+  /** The first run that has not been sealed. */
+  public long nextSealedRun() {
+    return isSealed() ? version + 1 : version;
   }
 
   public boolean isAdmitted() {
@@ -95,17 +125,22 @@ public record Phase(
     return new Phase(version, newStage, closed, revision, paused, joint, callOffs);
   }
 
+  /** The first stage of this run, before its seal. */
+  public Phase enteredAhead() {
+    return new Phase(version, 0, closed, revision, paused, joint, callOffs, true);
+  }
+
   public Phase nextVersion(int newStage) {
     return new Phase(version + 1, newStage, closed, revision, paused, false, callOffs);
   }
 
   public Phase closing(long newClosed) {
-    return new Phase(version, stage, newClosed, revision, paused, joint, callOffs);
+    return new Phase(version, stage, newClosed, revision, paused, joint, callOffs, ahead);
   }
 
   public Phase withProgram(int newRevision, boolean newPaused) {
     int kept = newRevision == revision ? callOffs : 0;
-    return new Phase(version, stage, closed, newRevision, newPaused, joint, kept);
+    return new Phase(version, stage, closed, newRevision, newPaused, joint, kept, ahead);
   }
 
   /** Ends a pause in the revision that it began in. */
@@ -114,7 +149,7 @@ public record Phase(
   }
 
   public Phase withCallOffs(int count) {
-    return new Phase(version, stage, closed, revision, paused, joint, count);
+    return new Phase(version, stage, closed, revision, paused, joint, count, ahead);
   }
 
   /** The phase after this run, which is closed. */
@@ -128,10 +163,10 @@ public record Phase(
   }
 
   /**
-   * Whether a partition must log the step to another phase. A later stage need not be: whatever
+   * Whether a partition must log the step to another phase. A later stage or a seal need not be: whatever
    * gives the partition work in it says again that it is open.
    */
   public boolean mustLog(Phase next) {
-    return isAdmitted() != next.isAdmitted() || !atStage(next.stage).equals(next);
+    return isAdmitted() != next.isAdmitted() || !atStage(0).equals(next.atStage(0));
   }
 }

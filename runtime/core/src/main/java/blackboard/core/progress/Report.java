@@ -85,6 +85,11 @@ public record Report(
     return Math.min(nextStage, deferredStage);
   }
 
+  /** Whether only a tuple from elsewhere could give them more to do in this run. */
+  public boolean hasNothingLeft() {
+    return quiet && !rulePaused && lowestStage() == NO_STAGE;
+  }
+
   /** As it reads in a later stage, whose opening has brought in all that was deferred. */
   Report inLaterStage() {
     return deferredStage == NO_STAGE

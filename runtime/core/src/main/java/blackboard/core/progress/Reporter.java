@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * reports a {@link Due}, which comes back down in the next opening, and an older report does not
  * hold for a subtree that is owed one. So a stage costs one commit, at the partitions that work.
  *
+ * <p>Before its {@link Phase#ahead seal} a tier is woken by chunks that are not counted, so no
+ * report from then holds afterwards.
+ *
  * <p>In a free-running space a client's write wakes a partition too. So an await asks a numbered
  * question, and counts only reports from leaders that a quorum has confirmed since they heard it.
  * Those hold every write that was acknowledged before, and nothing need be logged.
@@ -49,6 +52,7 @@ public final class Reporter {
     boolean holdsFor(Phase present) {
       return phase.equals(present)
           || (!phase.mustLog(present)
+              && !phase.ahead()
               && report.quiet()
               && !report.rulePaused()
               && report.nextStage() > present.stage());
@@ -56,7 +60,7 @@ public final class Reporter {
 
     /** Whether it is the last report of the run that a phase has closed, under the same program. */
     boolean isLastBefore(Phase present) {
-      return phase.isAdmitted()
+      return phase.isSealed()
           && phase.ended().equals(present)
           && report.quiet()
           && !report.rulePaused()

@@ -39,4 +39,6 @@ sealed interface SpaceProtocol permits FreeRunning, InRuns {
   String describe(Phase phase);
 
   default void pace(long mostMillis) {}
+
+  default void letTiersGoAhead(boolean isAllowed) {}
 }

@@ -24,7 +24,7 @@ final class Spacing {
       if (after.closed() > before.closed()) {
         tookMillis[tier] = nowMillis - admittedMillis[tier];
       }
-      if (after.nextRun() > before.nextRun()) {
+      if (after.nextSealedRun() > before.nextSealedRun()) {
         admittedMillis[tier] = nowMillis;
       }
     }
