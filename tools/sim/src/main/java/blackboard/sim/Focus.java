@@ -47,6 +47,8 @@ enum Focus {
    * Every space works in runs, and gains tiers by a deploy. The faults and the load are as drawn.
    */
   TIERS,
+  /** Every space has three to five tiers, which most revisions let work ahead. */
+  AHEAD,
   /** Storms of twenty minutes, with waits and runs that outlast an idempotency key's window. */
   LONG,
   /** Clients move items and race merges under scans. The faults are as drawn. */
@@ -67,6 +69,16 @@ enum Focus {
               drawn.nodes(),
               Math.max(drawn.partitions(), dice.nextInt(2, 8)),
               RandomWorkload.gainingTiers(dice),
+              drawn.faults(),
+              drawn.faultGapNanos(),
+              drawn.stormNanos(),
+              drawn.pauseMillis(),
+              drawn.stormFromBirth());
+      case AHEAD ->
+          new Plan(
+              drawn.nodes(),
+              Math.max(drawn.partitions(), dice.nextInt(5, 12)),
+              RandomWorkload.inManyTiers(dice),
               drawn.faults(),
               drawn.faultGapNanos(),
               drawn.stormNanos(),

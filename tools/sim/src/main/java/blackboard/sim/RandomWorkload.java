@@ -50,14 +50,25 @@ final class RandomWorkload implements Workload {
 
   /** One that is {@code lasting} also has the clients of {@link LongWaits}. */
   RandomWorkload(Dice dice, int mostTuplesPerWrite, boolean lasting) {
-    this(dice, mostTuplesPerWrite, lasting, false);
+    this(dice, mostTuplesPerWrite, lasting, Tiers.AS_DRAWN);
   }
 
   static RandomWorkload gainingTiers(Dice dice) {
-    return new RandomWorkload(dice, (int) dice.spread(1, 8), false, true);
+    return new RandomWorkload(dice, (int) dice.spread(1, 8), false, Tiers.GAINED);
   }
 
-  private RandomWorkload(Dice dice, int mostTuplesPerWrite, boolean lasting, boolean mustGain) {
+  static RandomWorkload inManyTiers(Dice dice) {
+    return new RandomWorkload(dice, (int) dice.spread(1, 8), false, Tiers.MANY);
+  }
+
+  private enum Tiers {
+    AS_DRAWN,
+    GAINED,
+    MANY
+  }
+
+  private RandomWorkload(Dice dice, int mostTuplesPerWrite, boolean lasting, Tiers wanted) {
+    boolean mustGain = wanted == Tiers.GAINED;
     this.lasting = lasting;
     leases = dice.chance(0.7);
     for (int i = dice.nextInt(4); i > 0; i--) {
@@ -67,8 +78,9 @@ final class RandomWorkload implements Workload {
     seed = dice.nextLong();
     keyCount = dice.nextInt(2, 12 + 4 * mostTuplesPerWrite);
     timed = dice.chance(0.25);
-    inRuns = mustGain || dice.chance(0.45);
-    tiers = inRuns && !mustGain ? dice.pick(List.of(1, 1, 2, 3)) : 1;
+    inRuns = wanted != Tiers.AS_DRAWN || dice.chance(0.45);
+    List<Integer> counts = wanted == Tiers.MANY ? List.of(3, 4, 5) : List.of(1, 1, 2, 3);
+    tiers = inRuns && !mustGain ? dice.pick(counts) : 1;
     revisions = dice.pick(mustGain ? List.of(2, 2, 4) : List.of(1, 2, 2, 4));
     boolean gains = mustGain || (inRuns && tiers == 1 && revisions > 1 && dice.chance(0.6));
     gain = gains ? Gain.draw(dice, revisions) : null;
