@@ -32,12 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * two shops, the town of each, and the country.
  */
 class WorkingAheadTest {
-  private static final int PARTITIONS = 6;
-  private static final int QUICK_SHOP = 1;
-  private static final int SLOW_SHOP = 2;
-  private static final int QUICK_TOWN = 3;
-  private static final int SLOW_TOWN = 4;
-  private static final int COUNTRY = 5;
+  private static final int PARTITIONS = 8;
+  private static final int QUICK_SHOP = 2;
+  private static final int SLOW_SHOP = 3;
+  private static final int QUICK_TOWN = 4;
+  private static final int SLOW_TOWN = 5;
+  private static final int COUNTRY = 6;
 
   record Day(long door, List<Integer> shops, int coinsEach) {}
 
@@ -52,7 +52,7 @@ class WorkingAheadTest {
   record Trade(boolean inAnyOrder) implements Program {
     @Override
     public void define(Rules rules) {
-      var tiers = rules.inTiers(1, 2, 2, 1);
+      var tiers = rules.inTiers(1, 1, 1, 1);
       if (inAnyOrder) tiers.inAnyOrder();
       var keys = tiers.across(PARTITIONS);
       var coins = rules.bag(Coin.class, keys, Coin::place);

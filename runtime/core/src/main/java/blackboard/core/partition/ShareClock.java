@@ -73,7 +73,7 @@ final class ShareClock {
   }
 
   void turnEnds(Phase phase, Wait next, long nowNanos) {
-    if (spent == null || !spent.phase.isSameStage(phase)) {
+    if (spent == null || !(spent.phase.isSameStage(phase) || spent.phase.isSealedBy(phase))) {
       spent = new Spent(phase, bytesBefore);
     }
     spent.workedNanos += nowNanos - sinceNanos;

@@ -6,7 +6,7 @@ import blackboard.core.room.Surroundings;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Times each tier's stages at the coordinator, from the decision to open one to the next. */
+/** Times each tier's stages at the coordinator, from the decision to open or seal one to the next. */
 final class StageClock {
   private record Begun(Phase phase, long nanos, boolean wasSeen) {}
 
@@ -27,7 +27,7 @@ final class StageClock {
       long nowNanos = surroundings.nanos();
       // A new coordinator cannot tell when the stage that it finds began.
       byTier.put(tier, new Begun(phase, nowNanos, last != null));
-      if (last != null && last.wasSeen && last.phase.isAdmitted()) {
+      if (last != null && last.wasSeen && last.phase.isSealed()) {
         surroundings
             .delays()
             .noteStage(tier, last.phase.version(), last.phase.stage(), nowNanos - last.nanos);
