@@ -88,6 +88,10 @@ public final class Declarations implements Rules {
     for (RuleDraft draft : drafts) {
       RuleDef rule = draft.finish(rules.size(), inRuns);
       draft.refuseIf(!names.add(rule.name()), "another rule has this name");
+      // A deploy in mid-run could let an earlier tier add to a bag that such a task has seen whole.
+      draft.refuseIf(
+          tiersInAnyOrder && rule.inputs().stream().anyMatch(it -> it.kind() == InputDef.Kind.ALL),
+          "all() needs the earlier tiers to have finished; use gather(), or leave inAnyOrder() out");
       rules.add(rule);
     }
     return rules;

@@ -158,6 +158,11 @@ record RandomProgram(
     return indexed && mix(seed, 10L + type) % 2 == 0;
   }
 
+  /** Each revision draws it anew, so deploys meet tiers that have gone ahead. */
+  private boolean worksAhead() {
+    return tiers > 1 && mix(seed, 20L + revision) % 3 != 0;
+  }
+
   private boolean isHashed() {
     return seed % 2 == 0;
   }
@@ -229,8 +234,7 @@ record RandomProgram(
       pace(rules);
       var draft = new Draft(rules, declared.across(keyCount));
       draft.declareRules();
-      // Each revision draws it anew, so deploys meet tiers that have gone ahead.
-      if (mix(seed, 20L + revision) % 4 != 0) {
+      if (worksAhead()) {
         declared.inAnyOrder();
       }
       if (seed % 2 == 0) {
@@ -270,7 +274,7 @@ record RandomProgram(
     private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
 
     /** The one bag that this revision may test with {@code all}. */
-    private final int guarded = dice.nextInt(PLAIN_BAGS + 1) - 1;
+    private final int guarded = worksAhead() ? -1 : dice.nextInt(PLAIN_BAGS + 1) - 1;
 
     Draft(Rules rules, Keys<Long> keys) {
       this.rules = rules;

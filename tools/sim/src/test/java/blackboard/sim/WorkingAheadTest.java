@@ -3,7 +3,9 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.program.Schema;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
@@ -238,6 +240,22 @@ class WorkingAheadTest {
     assertThat(seen).hasSizeGreaterThan(10);
     return seen.entrySet().stream()
         .allMatch(it -> stamps.stream().filter(at -> at <= it.getKey()).count() == it.getValue());
+  }
+
+  @Test
+  void noRuleMaySeeAllOfABag() {
+    Program program =
+        rules -> {
+          var tiers = rules.inTiers(1, 1);
+          tiers.inAnyOrder();
+          var keys = tiers.across(2);
+          rules
+              .rule("look", rules.bag(Day.class, keys, Day::door))
+              .with(rules.bag(Coin.class, keys, Coin::place).all(Day::door))
+              .fire((_, _, _) -> {});
+        };
+
+    assertThatThrownBy(() -> Schema.of(program, null)).hasMessageContaining("inAnyOrder()");
   }
 
   @Test
