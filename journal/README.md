@@ -55,6 +55,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Progress as a protocol of its own, and a version's count of parked tasks](what-a-version-says-of-itself.md)
 - [Letting runs overlap](runs-in-tiers.md)
 - [What a stage waits for](what-a-stage-waits-for.md)
+- [Letting a partition start when its own senders are done](working-ahead.md)
 - [Moving a served space to tiers](gaining-tiers.md)
 - [Paced runs](paced-runs.md)
 - [The order of writes](the-order-of-writes.md)
