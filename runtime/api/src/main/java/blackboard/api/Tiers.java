@@ -23,7 +23,8 @@ public interface Tiers {
    * Lets a task of stage 0 start before the earlier tiers have ended its run, so that a slow
    * partition holds up only those that it sends to. A partition still waits for those that have
    * lately sent to it. But a tuple from another may come after the tasks at its key have run, so
-   * {@link Bag#gather} may see a run's tuples in several parts. No rule may use {@link Bag#all}. Readers see only whole runs.
+   * {@link Bag#gather} may see a run's tuples in several parts. No rule may use {@link Bag#all}.
+   * Readers see only whole runs.
    */
   void inAnyOrder();
 }

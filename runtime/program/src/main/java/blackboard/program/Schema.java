@@ -93,7 +93,16 @@ public final class Schema {
     List<RuleDef> one =
         rules.stream().filter(it -> it.name().equals(rule)).map(it -> it.onlyFor(trigger)).toList();
     return new Schema(
-        program, layout, types, placeCodes, one, queries, joiners, tiersInAnyOrder, paceMillis, dataVersion);
+        program,
+        layout,
+        types,
+        placeCodes,
+        one,
+        queries,
+        joiners,
+        tiersInAnyOrder,
+        paceMillis,
+        dataVersion);
   }
 
   PlaceCode placeCodeOf(TupleType type) {

@@ -5,7 +5,6 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.program.Schema;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
@@ -16,6 +15,7 @@ import blackboard.core.machine.Machine;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
+import blackboard.program.Schema;
 import blackboard.wire.Group;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -278,8 +278,7 @@ class WorkingAheadTest {
     assertThat(readsOnlyWholeRuns(script)).isFalse();
   }
 
-  private static Message.Mail probe(
-      Phase phase, Signal.Probe like, Optional<List<Due>> opening) {
+  private static Message.Mail probe(Phase phase, Signal.Probe like, Optional<List<Due>> opening) {
     var probe =
         new Signal.Probe(like.question(), like.again(), opening, like.finalTerm(), like.passed());
     return new Message.Mail(0, phase, new Message.Progress(probe));

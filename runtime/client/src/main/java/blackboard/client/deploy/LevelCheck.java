@@ -1,8 +1,8 @@
 package blackboard.client.deploy;
 
-import blackboard.api.Tiers;
 import blackboard.api.Bag;
 import blackboard.api.Out;
+import blackboard.api.Tiers;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;

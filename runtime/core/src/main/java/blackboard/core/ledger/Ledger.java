@@ -1,6 +1,5 @@
 package blackboard.core.ledger;
 
-import java.util.HashMap;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -17,6 +16,7 @@ import blackboard.wire.control.SkippedVersions;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -28,9 +28,16 @@ public record Meta(
     Balance late,
     @Since(7) long enteredMillis) {
   /** A {@link Phase} as it is stored. */
-  record Place(long version, int stage, long closed, int revision, boolean paused, @Since(7) boolean ahead) {
+  record Place(
+      long version, int stage, long closed, int revision, boolean paused, @Since(7) boolean ahead) {
     Place(Phase phase) {
-      this(phase.version(), phase.stage(), phase.closed(), phase.revision(), phase.paused(), phase.ahead());
+      this(
+          phase.version(),
+          phase.stage(),
+          phase.closed(),
+          phase.revision(),
+          phase.paused(),
+          phase.ahead());
     }
 
     Phase phase(boolean joint) {

@@ -1,12 +1,8 @@
 package blackboard.core.partition;
 
 import blackboard.core.admission.Admission;
-import blackboard.wire.FormatChange;
-import java.util.Optional;
-import blackboard.core.progress.Phase;
-import blackboard.core.progress.Due;
-import blackboard.core.channel.EndMarks;
 import blackboard.core.channel.ChannelPace;
+import blackboard.core.channel.EndMarks;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
 import blackboard.core.channel.Senders;
@@ -17,6 +13,8 @@ import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Due;
+import blackboard.core.progress.Phase;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Surroundings;
@@ -31,6 +29,7 @@ import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -155,8 +154,8 @@ final class LeaderParts {
 
   boolean tiersGoAhead() {
     return engine != null
- && engine.schema().tiersInAnyOrder()
- && context.level().has(FormatChange.TIERS_AHEAD);
+        && engine.schema().tiersInAnyOrder()
+        && context.level().has(FormatChange.TIERS_AHEAD);
   }
 
   /** Starts to ready the store for this code. */

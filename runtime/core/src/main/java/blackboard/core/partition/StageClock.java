@@ -6,7 +6,9 @@ import blackboard.core.room.Surroundings;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Times each tier's stages at the coordinator, from the decision to open or seal one to the next. */
+/**
+ * Times each tier's stages at the coordinator, from the decision to open or seal one to the next.
+ */
 final class StageClock {
   private record Begun(Phase phase, long nanos, boolean wasSeen) {}
 

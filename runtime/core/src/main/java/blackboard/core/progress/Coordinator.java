@@ -152,7 +152,9 @@ public final class Coordinator {
       boolean unfinished =
           !reports.get(tier).current()
               || question != Signal.NO_QUESTION
-              || (standing.tiers() > 1 && !phase.ahead() && !reports.get(tier).isSettledWithinTier())
+              || (standing.tiers() > 1
+                  && !phase.ahead()
+                  && !reports.get(tier).isSettledWithinTier())
               || reports.get(tier).cuts().waiting().holdsUpNextCut()
               || endAwaited
               || phase.paused()

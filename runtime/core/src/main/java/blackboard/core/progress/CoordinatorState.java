@@ -46,8 +46,8 @@ public record CoordinatorState(List<Phase> phases, List<Ending> endings) {
   }
 
   /**
-   * A tier that has yet to end a run which the next has sealed, or -1. A tier is told so
-   * before that is logged, so this is what a coordinator's successor may find.
+   * A tier that has yet to end a run which the next has sealed, or -1. A tier is told so before
+   * that is logged, so this is what a coordinator's successor may find.
    */
   int overtakenTier() {
     for (int tier = 0; tier + 1 < tiers(); tier++) {

@@ -93,7 +93,9 @@ final class Openings {
         openings.set(tier, Optional.empty());
       } else if (!after.isSameStage(before)) {
         openings.set(
-            tier, Optional.of(take(tier, after.joint() || after.nextSealedRun() > before.nextSealedRun())));
+            tier,
+            Optional.of(
+                take(tier, after.joint() || after.nextSealedRun() > before.nextSealedRun())));
       }
     }
     phases = next.phases();

@@ -34,7 +34,13 @@ public record Phase(
   }
 
   public Phase(
-      long version, int stage, long closed, int revision, boolean paused, boolean joint, int callOffs) {
+      long version,
+      int stage,
+      long closed,
+      int revision,
+      boolean paused,
+      boolean joint,
+      int callOffs) {
     this(version, stage, closed, revision, paused, joint, callOffs, false);
   }
 
@@ -47,7 +53,9 @@ public record Phase(
       return this;
     }
     Phase run =
-        other.version > version || (other.version == version && other.rank() > rank()) ? other : this;
+        other.version > version || (other.version == version && other.rank() > rank())
+            ? other
+            : this;
     Phase program = hasOlderProgram(other) ? other : this;
     return new Phase(
         run.version,
@@ -163,8 +171,8 @@ public record Phase(
   }
 
   /**
-   * Whether a partition must log the step to another phase. A later stage or a seal need not be: whatever
-   * gives the partition work in it says again that it is open.
+   * Whether a partition must log the step to another phase. A later stage or a seal need not be:
+   * whatever gives the partition work in it says again that it is open.
    */
   public boolean mustLog(Phase next) {
     return isAdmitted() != next.isAdmitted() || !atStage(0).equals(next.atStage(0));
