@@ -59,6 +59,11 @@ public record Layout(
       return Keying.placing(keys).partitionOf(key.high(), partitions);
     }
 
+    /** Where its range of keys ends, or 0 if they are hashed. */
+    public long rangeEnd() {
+      return Keying.placing(keys).end();
+    }
+
     /** Whether the record or a function has thrown for some made-up tuple. */
     boolean hasRefusedProbes() {
       return keyProbes.contains(OptionalLong.empty()) || rowProbes.contains(OptionalLong.empty());

@@ -1,5 +1,7 @@
 package meridian.tools;
 
+import meridian.index.ProgramMaker;
+import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import java.io.PrintWriter;
@@ -10,7 +12,6 @@ import meridian.command.ClusterOptions;
 import meridian.command.Flags;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
-import meridian.rules.TallMeridian;
 import meridian.top.ClusterReplay;
 import meridian.top.Recording;
 import meridian.top.ThreadReplay;
@@ -74,7 +75,7 @@ public final class TopReplayCommand implements Callable<Integer> {
     for (List<Recording.Run> series : recording.series()) {
       boolean chosen = series.getFirst().updates() == size;
       if (cluster.address != null && chosen) {
-        return onCluster(top, series, out);
+        return onCluster(top, recording.blueprint(), series, out);
       } else if (cluster.address == null && (chosen || updates == null)) {
         top.measure(series, out);
       } else {
@@ -85,7 +86,7 @@ public final class TopReplayCommand implements Callable<Integer> {
     return 0;
   }
 
-  private int onCluster(Top top, List<Recording.Run> runs, PrintWriter out) {
+  private int onCluster(Top top, Blueprint blueprint, List<Recording.Run> runs, PrintWriter out) {
     try (Blackboard nodes = cluster.connect()) {
       MeridianSpace.requireFinalized(nodes, "a replay");
       if (nodes.find(cluster.space).isPresent()) {
@@ -93,7 +94,7 @@ public final class TopReplayCommand implements Callable<Integer> {
             "the space " + cluster.space + " exists; name a new one with --space");
       }
       var spec =
-          nodes.deploy(cluster.space, TallMeridian.class, Deployment.withPartitions(partitions));
+          nodes.deploy(cluster.space, ProgramMaker.of(blueprint).getClass(), Deployment.withPartitions(partitions));
       try {
         boolean exact =
             new ClusterReplay(top, MeridianSpace.open(nodes, spec), out)

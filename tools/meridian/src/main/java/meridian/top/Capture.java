@@ -1,6 +1,7 @@
 package meridian.top;
 
-import blackboard.program.Schema;
+import meridian.index.load.Architect;
+import meridian.rules.Blueprint;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
@@ -32,7 +33,6 @@ import meridian.rules.Change;
 import meridian.rules.Edit;
 import meridian.rules.Places;
 import meridian.rules.Shape;
-import meridian.rules.TallMeridian;
 import meridian.rules.Times;
 
 /**
@@ -79,11 +79,12 @@ public final class Capture implements Depot {
   public Recording run(String name, CellTree.Sizes sizes, Share share, Consumer<String> progress) {
     var overview =
         new Overview(graph, new Pace(progress, "surveying the graph", graph.vertexCount()));
-    var table = Schema.of(new TallMeridian(), null).layout().table(PARTITIONS);
-    var plan = new Assembly.Plan(overview, sizes, table, share);
+    Blueprint blueprint = new Architect(graph.vertexCount(), sizes).blueprint(PARTITIONS);
+    var plan = new Assembly.Plan(overview, sizes, blueprint, PARTITIONS, share);
     var _ = new Assembly(plan, register, this, progress).build(0);
     return new Recording(
         name,
+        blueprint,
         List.copyOf(cells),
         List.copyOf(regions),
         IntStream.range(0, runSizes.size())

@@ -1,5 +1,6 @@
 package meridian.top;
 
+import meridian.rules.Blueprint;
 import blackboard.wire.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,11 +21,12 @@ import meridian.rules.Shape;
  * The top of an index, or a part of it, and all that reached it in some runs.
  *
  * @param graph the name of what was loaded
+ * @param blueprint that to which its cells were dealt
  * @param cells the cells above the regions; only their sites, edges and children's names count
  * @param regions what each region's root offered its parent before any traffic
  */
 public record Recording(
-    String graph, List<Shape> cells, List<Edit.Reshaped> regions, List<Run> runs) {
+    String graph, Blueprint blueprint, List<Shape> cells, List<Edit.Reshaped> regions, List<Run> runs) {
   private static final Codec<Recording> CODEC = Codec.of(Recording.class);
 
   /** What reached the top in a run that had so many updates in the whole graph. */
@@ -39,6 +41,7 @@ public record Recording(
     List<Integer> sizes = parts.getFirst().sizes();
     return new Recording(
         parts.getFirst().graph,
+        parts.getFirst().blueprint,
         all(parts, Recording::cells),
         all(parts, Recording::regions),
         IntStream.range(0, sizes.size())

@@ -1,5 +1,8 @@
 package meridian.index;
 
+import java.util.List;
+import meridian.rules.Releases;
+import meridian.rules.Blueprint;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
@@ -22,27 +25,14 @@ import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
-import meridian.rules.Meridian;
-import meridian.rules.MeridianBehindDoors;
-import meridian.rules.MeridianInPlace;
-import meridian.rules.MeridianInPlaceBehindDoors;
-import meridian.rules.MeridianInPlaceWithDoors;
-import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
-import meridian.rules.ProgramWithDoors;
 import meridian.rules.Shape;
-import meridian.rules.TallMeridian;
-import meridian.rules.TallMeridianWithDoors;
-import meridian.rules.TieredMeridian;
 import meridian.rules.Unloading;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {
   /** With fewer, the cells cannot spare a partition. */
   public static final int LEAST_PARTITIONS_FOR_DOORS = 12;
-
-  /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
-  private static final int MOST_PARTITIONS_FOR_DOORS = 384;
 
   private static final int MOST_DEPLOYS = 5;
 
@@ -60,7 +50,7 @@ public final class MeridianSpace {
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
     if (!hasRecentRules(spec)) {
-      deploy(cluster, spec, MeridianSpace::rules);
+      deploy(cluster, spec, MeridianSpace::blueprint);
     }
     return cluster.space(spec.name(), rules(spec));
   }
@@ -120,18 +110,6 @@ public final class MeridianSpace {
     }
   }
 
-  /**
-   * Whether it was made with doors, so that all its maps' traffic must be written as deliveries.
-   */
-  public static boolean hasDoors(SpaceInfo spec) {
-    return rules(spec) instanceof ProgramWithDoors;
-  }
-
-  /** Whether a space that gets tiers should get doors with them. */
-  public static boolean suitsDoors(int partitions) {
-    return partitions >= LEAST_PARTITIONS_FOR_DOORS && partitions <= MOST_PARTITIONS_FOR_DOORS;
-  }
-
   public static PartitionTable table(SpaceInfo spec) {
     return Layout.decode(spec.layout()).table(spec.partitions());
   }
@@ -145,16 +123,17 @@ public final class MeridianSpace {
     return table.tierOf(table.ofRanged(cellKey, Names.KEY_END, PartitionTable.ACROSS_TIERS));
   }
 
+  public static Blueprint blueprint(SpaceInfo spec) {
+    Layout layout = Layout.decode(spec.layout());
+    PartitionTable table = layout.table(spec.partitions());
+    return layout
+        .type(Blueprint.Mark.class.getSimpleName())
+        .map(mark -> Blueprint.marked(table.shares(), mark.rangeEnd()))
+        .orElseGet(() -> Blueprint.paired(table.shares(), table.inPlace()));
+  }
+
   public static Program rules(SpaceInfo spec) {
-    PartitionTable table = table(spec);
-    return switch (table.shares().size()) {
-      case 1 -> new Meridian();
-      case MeridianWithDoors.TIERS ->
-          table.inPlace() ? new MeridianInPlaceWithDoors() : new MeridianWithDoors();
-      case TallMeridian.TIERS -> new TallMeridian();
-      case TallMeridianWithDoors.TIERS -> new TallMeridianWithDoors();
-      default -> table.inPlace() ? new MeridianInPlace() : new TieredMeridian();
-    };
+    return ProgramMaker.of(blueprint(spec));
   }
 
   public static boolean hasTiers(SpaceInfo spec) {
@@ -167,17 +146,16 @@ public final class MeridianSpace {
    * earlier could take its new tiers away.
    */
   public static void deploy(
-      Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
+      Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Blueprint> choice) {
     requireFinalized(cluster, "the space " + spec.name());
     change(
         cluster,
         () -> now(cluster, spec),
         seen -> {
-          Program chosen = choice.apply(seen);
-          Program rules = behindKeptDoors(chosen, cluster, seen);
-          byte[] jar = ProgramJar.of(rules.getClass());
+          Blueprint chosen = choice.apply(seen);
+          byte[] jar = ProgramJar.of(rulesForKeptMaps(chosen, cluster, seen).getClass());
           // A restore on other partitions keeps these rules, but takes their tiers away.
-          boolean addsTiers = !(chosen instanceof Meridian) && !hasTiers(seen);
+          boolean addsTiers = chosen.tiers() > 1 && !hasTiers(seen);
           if (addsTiers
               || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
             cluster.deployIfUnchanged(seen, jar);
@@ -185,20 +163,37 @@ public final class MeridianSpace {
         });
   }
 
-  /** Maps use the doors that their space once gained, even after a restore has taken their tier. */
-  private static Program behindKeptDoors(Program rules, Blackboard cluster, SpaceInfo spec) {
-    boolean usesDoors =
-        (rules instanceof Meridian || rules instanceof MeridianInPlace)
-            && has(spec, Delivery.class)
-            && cluster
-                .space(spec.name(), rules(spec))
-                .read(Match.of(Catalog.class).at(Catalog.KEY))
-                .filter(served -> served.map() >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS)
-                .isPresent();
-    if (!usesDoors) {
-      return rules;
+  /**
+   * Once a space has begun a map behind new doors, only the maps before it take bare traffic. So
+   * the same rules are right on both sides of the switch, even where a restore has taken the doors'
+   * tier. A retired map still takes the repeats of its requests.
+   */
+  private static Program rulesForKeptMaps(Blueprint blueprint, Blackboard cluster, SpaceInfo spec) {
+    if (blueprint.isMadeInTiers() || !has(spec, Delivery.class) || !has(spec, Releases.class)) {
+      return ProgramMaker.of(blueprint);
     }
-    return rules instanceof Meridian ? new MeridianBehindDoors() : new MeridianInPlaceBehindDoors();
+    Space space = cluster.space(spec.name(), rules(spec));
+    long lastMap = space.read(Match.of(Releases.class).at(Catalog.KEY)).map(Releases::lastMap).orElse(0L);
+    if (lastMap < Catalog.FIRST_MAP_BEHIND_NEW_DOORS) {
+      return ProgramMaker.of(blueprint);
+    }
+    return ProgramMaker.of(
+        blueprint,
+        keptMaps(space, space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow()).stream()
+            .filter(kept -> kept.map() < Catalog.FIRST_MAP_BEHIND_NEW_DOORS)
+            .flatMap(kept -> Stream.of(kept.firstCell(), Names.number(kept.root())))
+            .toList());
+  }
+
+  /**
+   * The served map, and then the replaced ones. Those keep their catalogs until the last of their
+   * cells is deleted.
+   */
+  public static List<Catalog> keptMaps(Space space, Catalog served) {
+    return Stream.concat(
+            Stream.of(served),
+            space.scan(Match.of(Catalog.class)).filter(one -> one.map() < served.map()))
+        .toList();
   }
 
   /**

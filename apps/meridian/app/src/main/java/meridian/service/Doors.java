@@ -13,14 +13,14 @@ import meridian.rules.Delivery;
 /**
  * Saves a request's changes as one {@link Delivery} for each door, and other tuples as they are.
  */
-record Doors(Writer.Saver saver) implements Writer.Saver {
+record Doors(Writer.Saver saver, int count) implements Writer.Saver {
   /** A saver that goes through a map's doors, if it has any. */
   static Writer.Saver ifAny(SpaceLink.Open open, long map, Writer.Saver saver) {
-    return exist(open, map) ? new Doors(saver) : saver;
+    return exist(open, map) ? new Doors(saver, open.blueprint().doors()) : saver;
   }
 
-  static boolean exist(SpaceLink.Open open, long map) {
-    return open.hasDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+  private static boolean exist(SpaceLink.Open open, long map) {
+    return open.blueprint().isMadeWithDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
   }
 
   @Override
@@ -31,12 +31,13 @@ record Doors(Writer.Saver saver) implements Writer.Saver {
     Arrays.fill(byDoor, -1);
     for (int i = 0; i < carriers.length; i++) {
       if (tuples.get(i) instanceof Change change) {
-        int door = Delivery.doorOf(change.cell());
-        if (byDoor[door] < 0) {
-          byDoor[door] = written.size();
+        int door = Delivery.doorOf(change.cell(), count);
+        int key = door % Delivery.KEY_END;
+        if (byDoor[key] < 0) {
+          byDoor[key] = written.size();
           written.add(new Delivery(door, new ArrayList<>()));
         }
-        carriers[i] = byDoor[door];
+        carriers[i] = byDoor[key];
         ((Delivery) written.get(carriers[i])).changes().add(change);
       } else {
         carriers[i] = written.size();

@@ -64,12 +64,8 @@ final class Recall {
   }
 
   static boolean isInvalid(Throwable error) {
-    return isFor(BlackboardException.Reason.INVALID, error);
-  }
-
-  /** Whether a write, or a part of it, was refused for this reason. */
-  static boolean isFor(BlackboardException.Reason reason, Throwable error) {
-    return cause(error) instanceof BlackboardException failure && failure.reason() == reason;
+    return cause(error) instanceof BlackboardException failure
+        && failure.reason() == BlackboardException.Reason.INVALID;
   }
 
   private static Throwable cause(Throwable error) {

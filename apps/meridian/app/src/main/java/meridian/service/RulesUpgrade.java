@@ -116,7 +116,7 @@ final class RulesUpgrade implements AutoCloseable {
     warning = Optional.of(needsAdmin(spec)).filter(_ -> isOutdated && !isAdmin);
     warning.ifPresent(text -> log.accept("Warning: " + text));
     if (isAdmin && isOutdated) {
-      MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
+      MeridianSpace.deploy(cluster, spec, MeridianSpace::blueprint);
       log.accept("The space now runs this release's rules");
     } else if (isAdmin && Adoption.run(MeridianSpace.open(cluster, spec))) {
       log.accept("The map that was loaded under earlier rules is brought up to date");

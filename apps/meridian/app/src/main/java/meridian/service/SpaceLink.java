@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
@@ -59,7 +60,7 @@ final class SpaceLink implements AutoCloseable {
       Mirror mirror,
       Backlog backlog,
       GrowthBudget budget,
-      boolean hasDoors,
+      Blueprint blueprint,
       Cursors cursors,
       Currency currency) {}
 
@@ -200,7 +201,7 @@ final class SpaceLink implements AutoCloseable {
                 mirror,
                 new Backlog(System::nanoTime, options.maxLag()),
                 new GrowthBudget(new NodeRooms(cluster.client(), space.spec())),
-                MeridianSpace.hasDoors(space.spec()),
+                MeridianSpace.blueprint(space.spec()),
                 cursors,
                 Currency.of(space, mirror));
         nextMap = new NextMap(space, mirror, options.cacheBytes(), this::cachedNewMap);

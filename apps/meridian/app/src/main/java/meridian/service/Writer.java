@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.AsyncSpace;
-import blackboard.client.BlackboardException.Reason;
 import blackboard.client.MirrorView;
 import blackboard.client.Saved;
 import blackboard.web.HttpError;
@@ -341,11 +340,7 @@ final class Writer {
                   return whole.batch();
                 })
                 .whenComplete((_, _) -> open.budget().endDraft(batch.newEdges()));
-    return saving
-        .thenApply(Optional::of)
-        .exceptionallyCompose(failure -> nothingIfShutOut(attempt, failure))
-        .thenCompose(saved ->
-            saved.isPresent() ? conclude(attempt, judged, saved.get()) : writeAfter(attempt.map()));
+    return saving.thenCompose(saved -> conclude(attempt, judged, saved));
   }
 
   private CompletableFuture<Outcome> conclude(
@@ -355,17 +350,6 @@ final class Writer {
             : completedFuture(attempt.safeUntil()))
         .thenCompose(
             lastRun -> judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun)));
-  }
-
-  /** A space that has gained doors refuses the changes of the map before, which are too late. */
-  private CompletableFuture<Optional<Saved>> nothingIfShutOut(Attempt attempt, Throwable failure) {
-    if (Doors.exist(open, attempt.map()) || !Recall.isFor(Reason.FORBIDDEN, failure)) {
-      return failedFuture(failure);
-    }
-    return (attempt.served()
-            ? servedMapNow().thenApply(map -> map != attempt.map())
-            : completedFuture(true))
-        .thenCompose(isLate -> isLate ? completedFuture(Optional.empty()) : failedFuture(failure));
   }
 
   private CompletableFuture<Saved> save(

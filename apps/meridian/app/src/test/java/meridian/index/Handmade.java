@@ -18,10 +18,12 @@ public final class Handmade {
   private final SplittableRandom random;
   private final long[] vertices;
   private final long map;
+  private final int doors;
   private final List<Long> absent = new ArrayList<>();
 
   /** The ids are some of the graph's. */
-  public Handmade(RoadIndex index, long[] ids, SplittableRandom random) {
+  public Handmade(RoadIndex index, long[] ids, int doors, SplittableRandom random) {
+    this.doors = doors;
     this.random = random;
     vertices = LongStream.of(ids).map(id -> index.segment(id, id).tails()[0]).toArray();
     map = index.catalog().map();
@@ -47,7 +49,7 @@ public final class Handmade {
             row(nowhere, vertex(), 0),
             row(nowhere, absent.get(random.nextInt(absent.size())), 0),
             row(from, nowhere, random.nextInt(Edit.Traffic.OPEN, 9)))) {
-      tuples.add(new Delivery(Delivery.doorOf(change.cell()), List.of(change)));
+      tuples.add(new Delivery(Delivery.doorOf(change.cell(), doors), List.of(change)));
     }
     long cell = Names.entry(from, nowhere);
     var blocks =
@@ -73,8 +75,8 @@ public final class Handmade {
             new int[] {Edit.Traffic.STAMP, random.nextInt(Edit.Traffic.OPEN, 1)});
     long cell = Names.entry(tail, head);
     return List.of(
-        new Delivery(Delivery.doorOf(cell), List.of(new Change(cell, rows, true, false))),
-        new Delivery(Delivery.doorOf(cell), List.of(row(tail, head, Edit.Traffic.RESET))));
+        new Delivery(Delivery.doorOf(cell, doors), List.of(new Change(cell, rows, true, false))),
+        new Delivery(Delivery.doorOf(cell, doors), List.of(row(tail, head, Edit.Traffic.RESET))));
   }
 
   private long extreme() {

@@ -1,6 +1,6 @@
 package meridian.index;
 
-import blackboard.wire.space.PartitionTable;
+import meridian.rules.Blueprint;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,7 +52,7 @@ public class Interpreter extends LocalSpace implements Tables {
         };
     var plan =
         new Assembly.Plan(
-            overview, sizes, new PartitionTable(PartitionTable.ONE_TIER, PARTITIONS), Share.ALL);
+            overview, sizes, Blueprint.WITHOUT_TIERS, PARTITIONS, Share.ALL);
     var register = new Register(parts, origins, 0, Columns.TEMPORARY);
     write(new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow());
   }

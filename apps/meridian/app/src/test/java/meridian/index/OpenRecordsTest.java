@@ -2,7 +2,7 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.api.Program;
+import meridian.rules.Blueprints;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
@@ -17,17 +17,15 @@ import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.Steer;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OpenRecordsTest {
   @ParameterizedTest
-  @CsvSource({
-    "meridian.rules.Meridian, true",
-    "meridian.rules.MeridianWithDoors, false",
-    "meridian.rules.TallMeridianWithDoors, false"
-  })
-  void aFeedMaySendTrafficButNothingOfTheMap(Class<? extends Program> rules, boolean isDirect) {
-    Schema schema = Programs.load(ProgramJar.of(rules), null);
+  @EnumSource
+  void aFeedMaySendTrafficButNothingOfTheMap(Blueprints layout) {
+    Schema schema = Programs.load(ProgramJar.of(ProgramMaker.of(layout.blueprint).getClass()), null);
+    boolean isDirect = !layout.blueprint.isMadeWithDoors();
+    int door = Delivery.doorOf(0, layout.blueprint.doors());
     WritersLimit limit = schema.writersLimit().orElseThrow();
     assertThat(schema.types())
         .filteredOn(type -> !type.isBag() && limit.opens(type))
@@ -38,7 +36,7 @@ class OpenRecordsTest {
     var lift = new Change(1, new Edit.Lift(1, 2));
     assertThat(
             List.of(
-                new Delivery(Delivery.doorOf(0), List.of(traffic)),
+                new Delivery(door, List.of(traffic)),
                 Steer.NOTHING,
                 IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
@@ -50,7 +48,8 @@ class OpenRecordsTest {
     assertThat(
             List.of(
                 lift,
-                new Delivery(Delivery.doorOf(0), List.of(traffic, lift)),
+                new Delivery(door + 1, List.of(traffic)),
+                new Delivery(door, List.of(traffic, lift)),
                 new Steer(new Steer.Forget(0))))
         .noneMatch(limit::allowsWriteOf);
 
@@ -69,7 +68,7 @@ class OpenRecordsTest {
       assertThat(
               List.of(
                   change,
-                  new Delivery(Delivery.doorOf(0), List.of(change)),
+                  new Delivery(door, List.of(change)),
                   new IncidentReport(0, incident, List.of(change))))
           .noneMatch(limit::allowsWriteOf);
     }

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Blueprint;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -23,7 +24,7 @@ class PhantomsTest {
     var space = new Interpreter();
     space.load(trial.graph, List.copyOf(trial.origins.values()), trial.sizes);
     var index = new RoadIndex(space);
-    var handmade = new Handmade(index, trial.graph.ids(), random);
+    var handmade = new Handmade(index, trial.graph.ids(), Blueprint.PAIRED, random);
     for (int run = 0; run < 6; run++) {
       handmade.draw().forEach(space::write);
       trial.change(index).forEach(space::write);

@@ -165,7 +165,7 @@ class RivalReleasesTest {
     loader(_ -> {}).load(inTiers(road(2)));
     String tiered = spec().program();
 
-    MeridianSpace.deploy(node.client(), before, MeridianSpace::rules);
+    MeridianSpace.deploy(node.client(), before, MeridianSpace::blueprint);
 
     assertThat(spec().program()).isEqualTo(tiered);
   }

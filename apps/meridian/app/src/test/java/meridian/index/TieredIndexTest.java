@@ -2,6 +2,10 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import meridian.rules.IdPage;
+import meridian.rules.Blueprints;
+import meridian.rules.Blueprint;
 import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -30,7 +34,6 @@ import meridian.index.release.ServedGraph;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
-import meridian.rules.MeridianInPlace;
 import meridian.rules.Releasing;
 import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterAll;
@@ -58,8 +61,14 @@ class TieredIndexTest {
     node.close();
   }
 
-  private static Space load(String name, Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
-    return load(name, graph, origins, sizes, true, 6);
+  private static Space load(
+      String name, Graph graph, List<Origin> origins, CellTree.Sizes sizes, Blueprints layout) {
+    int partitions = 2 * layout.blueprint.tiers();
+    return load(loader(name, partitions).layingOut(layout.blueprint), name, graph, origins, sizes, true);
+  }
+
+  private static Loader loader(String name, int partitions) {
+    return new Loader(node.client(), name, Deployment.withPartitions(partitions), _ -> {});
   }
 
   private static Space load(
@@ -69,8 +78,13 @@ class TieredIndexTest {
       CellTree.Sizes sizes,
       boolean tiers,
       int partitions) {
+    return load(loader(name, partitions), name, graph, origins, sizes, tiers);
+  }
+
+  private static Space load(
+      Loader loader, String name, Graph graph, List<Origin> origins, CellTree.Sizes sizes, boolean tiers) {
     var parts = StoredParts.of(graph, 16, Columns.TEMPORARY);
-    new Loader(node.client(), name, Deployment.withPartitions(partitions), _ -> {})
+    loader
         .load(
             new Loader.Job(
                 parts,
@@ -84,14 +98,20 @@ class TieredIndexTest {
     return MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
   }
 
-  /** As a service does, it sends traffic through the doors that a space has gained. */
+  /** As a service does, it sends traffic through a space's doors. */
   private static void change(Trial trial, Space space, Mirror mirror) {
-    RoadIndex index = fresh(mirror);
-    boolean hasDoors = index.catalog().map() >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+    write(trial.change(fresh(mirror)), space, mirror);
+  }
+
+  private static void write(List<Record> tuples, Space space, Mirror mirror) {
+    Blueprint blueprint = MeridianSpace.blueprint(space.spec());
+    boolean hasDoors =
+        blueprint.isMadeWithDoors()
+            || fresh(mirror).catalog().map() >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
     space.write(
-        trial.change(index).stream()
+        tuples.stream()
             .map(it ->
-                hasDoors && it instanceof Change one ? Delivery.of(List.of(one)).getFirst() : it)
+                hasDoors && it instanceof Change one ? Delivery.of(List.of(one), blueprint.doors()).getFirst() : it)
             .toList());
   }
 
@@ -99,12 +119,13 @@ class TieredIndexTest {
     return RoadIndex.of(mirror.fresh(WAIT).join());
   }
 
-  @Test
-  void answersAreExactThroughTrafficNewEdgesAndOrigins() {
+  @ParameterizedTest
+  @EnumSource(names = {"PAIRED", "THREE_DOORS", "TALL"})
+  void answersAreExactThroughTrafficNewEdgesAndOrigins(Blueprints layout) {
     for (int seed = 0; seed < 12; seed++) {
       var trial = new Trial(seed);
       Space space =
-          load("trial" + seed, trial.graph, List.copyOf(trial.origins.values()), trial.sizes);
+          load("trial" + seed, trial.graph, List.copyOf(trial.origins.values()), trial.sizes, layout);
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
         for (int round = 0; round < 8; round++) {
           change(trial, space, mirror);
@@ -116,24 +137,31 @@ class TieredIndexTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 3", "2, 6"})
-  void aReleaseCarriesTrafficFromAnyTierToAnyOtherAndThenLetsRunsOverlapAgain(int leaf, int tiers) {
+  @CsvSource({"4, PAIRED", "2, TALL_PAIRED", "4, THREE_DOORS", "2, TALL"})
+  void aReleaseCarriesTrafficFromAnyTierToAnyOtherAndThenLetsRunsOverlapAgain(int leaf, Blueprints layout) {
     var edges = new EdgeList(2000);
     for (int v = 1; v < 1000; v++) {
       edges.addBothWays(v - 1, v, 1);
     }
     Graph road = edges.toGraph(1000);
-    String name = "released" + tiers;
-    Space space = load(name, road, List.of(), new CellTree.Sizes(leaf, 2, 800));
-    assertThat(MeridianSpace.table(space.spec()).tiers()).isEqualTo(tiers);
+    String name = "released" + layout.ordinal();
+    Space space = load(name, road, List.of(), new CellTree.Sizes(leaf, 2, 800), layout);
+    assertThat(MeridianSpace.blueprint(space.spec())).isEqualTo(layout.blueprint);
     try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
-      space.write(fresh(mirror).traffic(everyEdge(3)).tuples());
-      load(name, road, List.of(), new CellTree.Sizes(7, 3, 800));
+      write(fresh(mirror).traffic(everyEdge(3)).tuples(), space, mirror);
+      load(name, road, List.of(), new CellTree.Sizes(7, 3, 800), layout);
       assertThat(fresh(mirror).route(1, 1000, false).time()).isEqualTo(3 * 999);
       assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
 
-      space.write(fresh(mirror).traffic(everyEdge(5)).tuples());
+      write(fresh(mirror).traffic(everyEdge(5)).tuples(), space, mirror);
       assertThat(fresh(mirror).route(1, 1000, false).time()).isEqualTo(5 * 999);
+
+      node.advance(Duration.ofMinutes(12));
+      while (space.count(Match.of(Catalog.class)) > 2) {
+        node.advance(Duration.ofSeconds(1));
+      }
+      assertThat(space.count(Match.of(IdPage.class))).isOne();
+      assertThat(space.parked(1).tasks()).isEmpty();
     }
   }
 
@@ -177,7 +205,7 @@ class TieredIndexTest {
       // 0.3.0 added the tiers before it built.
       space.write(new Steer(new Steer.Dealt(false)));
       space.freshVersion();
-      node.client().deploy("short" + seed, MeridianInPlace.class, Deployment.DEFAULT);
+      node.client().deploy("short" + seed, ProgramMaker.of(Blueprint.IN_PLACE).getClass(), Deployment.DEFAULT);
       space.write(new Steer(new Steer.Begin(1, 7, 1000)));
       space.write(new Steer(new Steer.Abandon(1)));
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {

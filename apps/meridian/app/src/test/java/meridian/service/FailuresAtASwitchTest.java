@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import meridian.index.ProgramMaker;
+import meridian.rules.Blueprint;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -30,7 +32,6 @@ import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.JammedDoors;
-import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
 import meridian.rules.Relay;
 import meridian.rules.Releases;
@@ -121,7 +122,7 @@ class FailuresAtASwitchTest {
     long cell = firstCell();
     killTheLoaderBeforeItsOrder();
     var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
-    space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
+    space.write(new Delivery(Delivery.doorOf(cell, 1), List.of(malformed)));
     var incident = new Incident(1, "", new long[2], 0, new long[0], 0);
     space.write(new IncidentReport(0, incident, List.of(malformed)));
     rig.ok("POST /v1/traffic", "1,2,closed");
@@ -242,7 +243,7 @@ class FailuresAtASwitchTest {
     rig.node.client().deploy(FeedRig.SPACE, JammedDoors.class, Deployment.DEFAULT);
     traffic.run();
     assertThat(space.freshVersion().parked()).isPositive();
-    rig.node.client().deploy(FeedRig.SPACE, MeridianWithDoors.class, Deployment.DEFAULT);
+    rig.node.client().deploy(FeedRig.SPACE, ProgramMaker.of(JammedDoors.blueprint()).getClass(), Deployment.DEFAULT);
   }
 
   private String onlyParkedTask() {
@@ -373,6 +374,7 @@ class FailuresAtASwitchTest {
                 actions.keySet().stream()
                     .filter(now::startsWith)
                     .forEach(step -> actions.get(step).run()))
+        .layingOut(partitions < 12 ? Blueprint.WITHOUT_TIERS : JammedDoors.blueprint())
         .load(road, List.of(), true, heard);
   }
 }

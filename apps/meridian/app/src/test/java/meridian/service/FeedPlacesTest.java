@@ -2,6 +2,7 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.rules.Blueprints;
 import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.util.List;
@@ -21,7 +22,6 @@ import meridian.rules.Consignment;
 import meridian.rules.Edit;
 import meridian.rules.FeedEnd;
 import meridian.rules.FeedMark;
-import meridian.rules.Meridian;
 import meridian.rules.Names;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -94,14 +94,16 @@ class FeedPlacesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Meridian, 8, MeridianInPlace",
-    "Meridian, 12, MeridianInPlaceWithDoors",
-    "TieredMeridian, 8, TieredMeridian",
-    "MeridianWithDoors, 16, MeridianWithDoors"
+    "WITHOUT_TIERS, 8, IN_PLACE",
+    "WITHOUT_TIERS, 12, IN_PLACE_WITH_DOORS",
+    "PAIRED, 8, PAIRED",
+    "PAIRED_WITH_DOORS, 16, PAIRED_WITH_DOORS",
+    "THREE_DOORS, 16, THREE_DOORS"
   })
-  void requestsApplyOnceAndInTurnThroughARelease(String before, int partitions, String after)
+  void requestsApplyOnceAndInTurnThroughARelease(Blueprints before, int partitions, Blueprints after)
       throws Exception {
-    serve(partitions, !before.equals(Meridian.class.getSimpleName()));
+    rig.blueprint = Optional.of(before.blueprint);
+    serve(partitions, before != Blueprints.WITHOUT_TIERS);
     int[] weight = {10};
     Runnable round =
         () -> {
@@ -119,8 +121,8 @@ class FeedPlacesTest {
           assertThat(end()).isEqualTo(first + 1);
         };
     round.run();
-    load(partitions, !after.equals(Meridian.class.getSimpleName()), round);
-    assertThat(MeridianSpace.rules(rig.space().spec()).getClass().getSimpleName()).isEqualTo(after);
+    load(partitions, true, round);
+    assertThat(MeridianSpace.blueprint(rig.space().spec())).isEqualTo(after.blueprint);
     round.run();
   }
 

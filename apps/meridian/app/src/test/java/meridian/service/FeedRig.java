@@ -2,6 +2,8 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import meridian.rules.Blueprint;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
@@ -25,12 +27,16 @@ final class FeedRig implements AutoCloseable {
   private final List<Service> services = new ArrayList<>();
   private final HttpClient http = HttpClient.newHttpClient();
 
+  /** That of a new space, in place of the loader's choice. */
+  Optional<Blueprint> blueprint = Optional.empty();
+
   FeedRig(Embedded node) {
     this.node = node;
   }
 
   Loader loader(int partitions, Consumer<String> progress) {
-    return new Loader(node.client(), SPACE, Deployment.withPartitions(partitions), progress);
+    var loader = new Loader(node.client(), SPACE, Deployment.withPartitions(partitions), progress);
+    return blueprint.map(loader::layingOut).orElse(loader);
   }
 
   Space space() {

@@ -212,7 +212,7 @@ class FeedsFixtureTest {
         var rig = new FeedRig(Embedded.start())) {
       Restore.from(
           fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
-      MeridianSpace.deploy(rig.node.client(), rig.space().spec(), MeridianSpace::rules);
+      MeridianSpace.deploy(rig.node.client(), rig.space().spec(), MeridianSpace::blueprint);
       rig.node.advance(Duration.ofDays(3650));
       closeUnnoticed(rig.space(), 3, 4);
       var adopted = new CompletableFuture<String>();
@@ -239,7 +239,7 @@ class FeedsFixtureTest {
       var change =
           (Change)
               Release.read(mirror, it -> RoadIndex.of(it).traffic(closure).tuples()).getFirst();
-      space.write(new Delivery(Delivery.doorOf(change.cell()), List.of(change)));
+      space.write(new Delivery(Delivery.doorOf(change.cell(), MeridianSpace.blueprint(space.spec()).doors()), List.of(change)));
       for (long tail : Release.read(mirror, it -> RoadIndex.of(it).segment(from, to)).tails()) {
         space.write(new Turnarounds.DeadEnd(tail, false));
       }
@@ -296,7 +296,7 @@ class FeedsFixtureTest {
       Files.copy(folder.resolve("backup"), fixture.getPath("backup"));
 
       assertThat(rig.changes()).hasSize(5);
-      assertThat(MeridianSpace.hasDoors(rig.space().spec())).isTrue();
+      assertThat(MeridianSpace.blueprint(rig.space().spec()).isMadeWithDoors()).isTrue();
       assertThat(rig.space().count(Match.of("Gate"))).isPositive();
       passAllDeadlines(rig);
       Files.write(fixture.getPath("answers"), answers(rig));

@@ -3,6 +3,10 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import blackboard.client.Deployment;
+import meridian.rules.HalfShut;
 import blackboard.client.Backup;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Mirror;
@@ -41,6 +45,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class HandmadeTuplesTest {
   private static final int SIDE = 14;
+
+  /** Stands for the death of a loader, which cleans nothing up. */
+  private static final class Killed extends Error {}
 
   private final FeedRig rig = new FeedRig(Embedded.start());
   private final HeardLeftovers heard = new HeardLeftovers();
@@ -87,7 +94,7 @@ class HandmadeTuplesTest {
           Release.read(
               mirror,
               view -> {
-                var handmade = new Handmade(RoadIndex.of(view), ids, random.split());
+                var handmade = new Handmade(RoadIndex.of(view), ids, MeridianSpace.blueprint(space.spec()).doors(), random.split());
                 Segment road = RoadIndex.of(view).segment(1, 2);
                 return Stream.of(
                         handmade.draw(), handmade.stampedAndReset(road.tails()[0], road.heads()[0]))
@@ -148,6 +155,45 @@ class HandmadeTuplesTest {
     load(5, false, _ -> {});
     rig.serve(_ -> {});
     assertOnlyDoorsTakeTraffic();
+  }
+
+  /** The second load asks for no tiers, but its map's number is past that of the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseLoaderDiesAsItGainsThem(boolean beforeTheSwitch) throws Exception {
+    load(16, false, _ -> {});
+    rig.serve(_ -> {});
+    String last = beforeTheSwitch ? "switching" : "the new map is served";
+    Consumer<String> dying =
+        step -> {
+          if (step.startsWith(last)) {
+            throw new Killed();
+          }
+        };
+    assertThatThrownBy(() -> load(16, true, dying)).isInstanceOf(Killed.class);
+    if (beforeTheSwitch) {
+      rig.ok("POST /v1/traffic", "2,3,7");
+      assertThat(rig.changes()).contains("[2,3,7]");
+      load(16, false, _ -> {});
+    }
+
+    assertOnlyDoorsTakeTraffic();
+  }
+
+  @Test
+  void aRequestThatWasPartlySavedBeforeTheDoorsIsFinishedByItsRepeat() throws Exception {
+    load(16, false, _ -> {});
+    rig.serve(_ -> {});
+    String request = "1,2,7\n13013,13014," + HalfShut.REFUSED_WEIGHT;
+    rig.node.client().deploy(FeedRig.SPACE, HalfShut.class, Deployment.DEFAULT);
+    rig.send("POST /v1/traffic", request, "Idempotency-Key", "half");
+    assertThat(rig.changes()).containsExactly("[1,2,7]");
+    rig.ok("POST /v1/traffic", "1,2,8");
+    load(16, true, _ -> {});
+
+    rig.ok("POST /v1/traffic", request, "Idempotency-Key", "half");
+
+    assertThat(rig.changes()).containsExactlyInAnyOrder("[1,2,8]", "[13013,13014,77]");
   }
 
   private void assertOnlyDoorsTakeTraffic() {

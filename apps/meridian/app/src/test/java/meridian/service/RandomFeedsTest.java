@@ -2,6 +2,7 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.rules.Blueprints;
 import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.time.Duration;
@@ -28,9 +29,6 @@ import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Expiry;
 import meridian.rules.Incident;
-import meridian.rules.Meridian;
-import meridian.rules.TallMeridian;
-import meridian.rules.TallMeridianWithDoors;
 import meridian.service.FeedModel.Edge;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -65,20 +63,23 @@ class RandomFeedsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "meridian.rules.Meridian, 8",
-    "meridian.rules.Meridian, 12",
-    "meridian.rules.MeridianWithDoors, 64",
-    "meridian.rules.TallMeridianWithDoors, 64",
-    "meridian.rules.TallMeridian, 385"
+    "WITHOUT_TIERS, 8",
+    "WITHOUT_TIERS, 12",
+    "PAIRED_WITH_DOORS, 64",
+    "TALL_PAIRED_WITH_DOORS, 64",
+    "TALL_PAIRED, 385",
+    "ONE_DOOR, 24",
+    "TALL, 385"
   })
-  void everyEdgeIsAsTheManualSays(Class<?> rules, int partitions) throws Exception {
-    boolean isTall = rules == TallMeridian.class || rules == TallMeridianWithDoors.class;
+  void everyEdgeIsAsTheManualSays(Blueprints layout, int partitions) throws Exception {
+    boolean isTall = layout.name().startsWith("TALL");
+    rig.blueprint = Optional.of(layout.blueprint);
     width = isTall ? 1 : 30;
     CellTree.Sizes sizes = isTall ? TALL : CellTree.Sizes.USUAL;
     var grid = StoredParts.of(grid(), sizes.blockSize(), Columns.TEMPORARY);
     rig.loader(partitions, _ -> {})
-        .load(job(grid, rules != Meridian.class, Optional.empty()), sizes);
-    assertThat(MeridianSpace.rules(rig.space().spec())).isInstanceOf(rules);
+        .load(job(grid, layout != Blueprints.WITHOUT_TIERS, Optional.empty()), sizes);
+    assertThat(MeridianSpace.blueprint(rig.space().spec())).isEqualTo(layout.blueprint);
     rig.serve(_ -> {});
     for (int round = 0; round < 6; round++) {
       sendSome(25);

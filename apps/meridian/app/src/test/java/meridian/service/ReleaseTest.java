@@ -109,7 +109,7 @@ class ReleaseTest {
     stopServing();
     partitions = 64;
     loadAndServe();
-    assertThat(MeridianSpace.hasDoors(space.spec())).isTrue();
+    assertThat(MeridianSpace.blueprint(space.spec()).isMadeWithDoors()).isTrue();
   }
 
   @AfterEach
@@ -540,7 +540,7 @@ class ReleaseTest {
         mirror,
         new Backlog(System::nanoTime, Duration.ofSeconds(3)),
         new GrowthBudget(new NodeRooms(node.client().client(), space.spec())),
-        MeridianSpace.hasDoors(space.spec()),
+        MeridianSpace.blueprint(space.spec()),
         Cursors.of(node.client().client(), space.spec()),
         Currency.of(space, mirror));
   }

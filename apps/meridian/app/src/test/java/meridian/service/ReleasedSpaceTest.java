@@ -111,7 +111,7 @@ class ReleasedSpaceTest {
     try (Embedded node = Embedded.start()) {
       restoreLevel4(node, SPACE);
       SpaceInfo before = node.client().find(SPACE).orElseThrow();
-      MeridianSpace.deploy(node.client(), before, MeridianSpace::rules);
+      MeridianSpace.deploy(node.client(), before, MeridianSpace::blueprint);
       assertThat(node.client().find(SPACE).orElseThrow().revision())
           .isEqualTo(before.revision() + 1);
     }

@@ -326,7 +326,7 @@ class RolesTest {
       assertThat(refusal.statusCode()).isEqualTo(503);
       assertThat(refusal.body()).contains("admin once");
 
-      MeridianSpace.deploy(owner, owner.find(space).orElseThrow(), MeridianSpace::rules);
+      MeridianSpace.deploy(owner, owner.find(space).orElseThrow(), MeridianSpace::blueprint);
 
       while (http.send(route, HttpResponse.BodyHandlers.discarding()).statusCode() != 200) {
         Thread.sleep(50);

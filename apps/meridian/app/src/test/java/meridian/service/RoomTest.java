@@ -403,7 +403,7 @@ class RoomTest {
   @ValueSource(ints = {3, 64})
   void aRepeatNeedsNoRoomForItsEdges(int partitions) throws Exception {
     serve(Graphs.grid(SIDE), partitions);
-    assertThat(MeridianSpace.hasDoors(map())).isEqualTo(partitions == 64);
+    assertThat(MeridianSpace.blueprint(map()).isMadeWithDoors()).isEqualTo(partitions == 64);
     long loaded = time("from=1&to=" + VERTICES);
     String edges = farEdges(2400, VERTICES, "1");
     String first = accepted(postOnce("k", edges));

@@ -34,14 +34,14 @@ final class FeedRules {
     return (_, sent, out) -> sent.forEach(it -> out.emit(changes, it));
   }
 
-  static Way throughDoors(Bag<Long, Delivery> deliveries) {
-    return (_, sent, out) -> Delivery.of(sent).forEach(it -> out.emit(deliveries, it));
+  static Way throughDoors(Bag<Long, Delivery> deliveries, int doors) {
+    return (_, sent, out) -> Delivery.of(sent, doors).forEach(it -> out.emit(deliveries, it));
   }
 
   /** For a space that was made without doors, and may have gained them. */
   static Way byMap(Bag<Long, Change> changes, Bag<Long, Delivery> deliveries) {
     return (map, sent, out) ->
-        (map < Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? direct(changes) : throughDoors(deliveries))
+        (map < Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? direct(changes) : throughDoors(deliveries, Blueprint.PAIRED))
             .send(map, sent, out);
   }
 

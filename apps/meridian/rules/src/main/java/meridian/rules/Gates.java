@@ -56,7 +56,7 @@ public final class Gates {
 
   private final CellMail mail;
   private final Bag<Long, Chore> chores;
-  private final int tiers;
+  private final Blueprint blueprint;
   private final Table<Long, Gate> gates;
   private final Table<Long, Held> held;
   private final Bag<Long, GateNews> news;
@@ -64,7 +64,7 @@ public final class Gates {
   Gates(Rules rules, Meridian.Placing placing, CellMail mail, Bag<Long, Chore> chores) {
     this.chores = chores;
     this.mail = mail;
-    tiers = placing.tiers();
+    blueprint = placing.blueprint();
     gates = rules.table(Gate.class, placing.cells(), Gate::key);
     held = rules.table(Held.class, placing.cells(), Held::key, Held::number);
     news = rules.bag(GateNews.class, placing.cells(), GateNews::key);
@@ -218,6 +218,6 @@ public final class Gates {
   }
 
   private int tierOf(long cell) {
-    return TieredMeridian.tier(Names.level(cell), tiers);
+    return blueprint.tier(Names.level(cell));
   }
 }

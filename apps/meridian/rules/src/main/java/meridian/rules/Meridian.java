@@ -6,7 +6,7 @@ import blackboard.api.Out;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
 import blackboard.api.Table;
-import java.time.Duration;
+import blackboard.api.Tiers;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -22,62 +22,92 @@ import java.util.function.IntUnaryOperator;
  * run once, after its children: any order of tasks ends in the same times.
  */
 public final class Meridian extends MeridianProgram {
-  /** With its run, a row then shows within half a second (journal/paced-runs.md). */
-  static final Duration PACE = Duration.ofMillis(250);
-
   /**
    * Where tuples lie.
    *
+   * @param pages keys for the large rows of ids, to which {@code numbers} may emit
    * @param maps keys from which any cell may be emitted to
    * @param sums keys to which any cell may emit
-   * @param numbersFirst whether all of {@code numbers} are in the first tier
-   * @param tiers how many the program has
    */
   record Placing(
+      Blueprint blueprint,
       Keys<Long> cells,
       Keys<Long> numbers,
+      Keys<Long> pages,
       Keys<Long> maps,
-      Keys<Long> sums,
-      boolean numbersFirst,
-      int tiers) {
-    /** The stage of the cells of each level. */
-    IntUnaryOperator stage() {
-      return tiers == 1 ? Names::stageOf : TieredMeridian.stage(tiers);
-    }
-
+      Keys<Long> sums) {
     /** The least number of a map whose origins all lie in the first tier. */
     long firstMapInTiers() {
-      if (numbersFirst) {
+      if (blueprint.isMadeInTiers()) {
         return 0;
       }
-      return tiers == MeridianWithDoors.TIERS ? Catalog.FIRST_MAP_BEHIND_NEW_DOORS : 1;
+      return blueprint.hasTierOfDoors() ? Catalog.FIRST_MAP_BEHIND_NEW_DOORS : 1;
     }
 
     /** Maps are on the first partition and sums on the last, where tiers would need them. */
-    static Placing withoutTiers(Rules rules, int tiers) {
+    static Placing withoutTiers(Rules rules, Blueprint blueprint) {
+      var numbers = rules.hashed(Long.class);
       return new Placing(
+          blueprint,
           rules.ranged(Names.KEY_END),
-          rules.hashed(Long.class),
+          numbers,
+          numbers,
           rules.ranged(Long.MAX_VALUE),
-          rules.ranged(AddedEdges.KEY + 1),
-          false,
-          tiers);
+          rules.ranged(AddedEdges.KEY + 1));
+    }
+
+    static Placing in(Tiers tiers, Rules rules, Blueprint blueprint) {
+      var numbers = rules.hashed(Long.class);
+      return new Placing(
+          blueprint,
+          tiers.across(Names.KEY_END),
+          numbers,
+          blueprint.isPaired() ? numbers : tiers.in(blueprint.leafTier(), numbers),
+          numbers,
+          tiers.in(blueprint.tiers() - 1, numbers));
     }
   }
 
+  /** The program without tiers. Every other is made from its {@link Blueprint}. */
   @Override
   public void define(Rules rules) {
-    defineWithoutTiers(rules, 1);
+    define(rules, Blueprint.WITHOUT_TIERS, DoorRules.allCells());
   }
 
-  static Parts defineWithoutTiers(Rules rules, int tiers) {
-    rules.inRuns();
-    rules.pace(PACE);
-    Parts parts = define(rules, Placing.withoutTiers(rules, tiers));
-    // Doors take only the start of their range, which is in the first tier once there are tiers.
-    var deliveries =
-        MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.mail());
-    parts.feeds().define(rules, FeedRules.byMap(parts.changes(), deliveries));
+  static void define(Rules rules, Blueprint blueprint, int[] bareCells) {
+    Parts parts = defineCells(rules, blueprint);
+    FeedRules.Way way = FeedRules.direct(parts.changes());
+    if (blueprint.isMadeWithDoors() || !blueprint.isMadeInTiers()) {
+      var deliveries = DoorRules.deliveries(rules, blueprint);
+      DoorRules.define(rules, deliveries, parts.mail());
+      way =
+          blueprint.isMadeWithDoors()
+              ? FeedRules.throughDoors(deliveries, blueprint.doors())
+              : FeedRules.byMap(parts.changes(), deliveries);
+    }
+    parts.feeds().define(rules, way);
+    DoorRules.refuseBareTraffic(parts.changes(), bareCells);
+  }
+
+  /** All but the ways by which traffic comes in. */
+  static Parts defineCells(Rules rules, Blueprint blueprint) {
+    Parts parts;
+    if (blueprint.isMadeInTiers()) {
+      Tiers tiers = rules.inTiers(blueprint.shareArray());
+      parts = define(rules, Placing.in(tiers, rules, blueprint));
+      tiers.joinWhile(parts.joiner());
+    } else {
+      rules.inRuns();
+      parts = define(rules, Placing.withoutTiers(rules, blueprint));
+    }
+    if (blueprint.inPlace()) {
+      // Runs are joint until a release has dealt the cells to their tiers.
+      rules.inTiersInPlace(parts.joiner(), blueprint.shareArray());
+    }
+    if (!blueprint.isPaired()) {
+      rules.table(Blueprint.Mark.class, rules.ranged(blueprint.mark()), Blueprint.Mark::key);
+    }
+    rules.pace(blueprint.pace());
     return parts;
   }
 
@@ -91,9 +121,9 @@ public final class Meridian extends MeridianProgram {
     }
   }
 
-  static Parts define(Rules rules, Placing placing) {
+  private static Parts define(Rules rules, Placing placing) {
     Keys<Long> cells = placing.cells();
-    IntUnaryOperator stage = placing.stage();
+    IntUnaryOperator stage = placing.blueprint()::stage;
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));
     var weights = rules.table(Weights.class, cells, row -> Names.key(row.cell()));
     var cliques = rules.table(Clique.class, cells, row -> Names.key(row.cell()), Clique::of);
@@ -110,7 +140,7 @@ public final class Meridian extends MeridianProgram {
     var definitions =
         rules.bag(Define.class, numbers, define -> define.origin().source()).inOrder();
     var catalogs = rules.table(Catalog.class, numbers, Catalog::key);
-    var pages = rules.table(IdPage.class, numbers, IdPage::page);
+    var pages = rules.table(IdPage.class, placing.pages(), IdPage::page);
 
     var addedEdges = rules.table(AddedEdges.class, placing.sums(), AddedEdges::key);
     var recounts = rules.bag(AddedEdges.Recount.class, placing.sums(), _ -> AddedEdges.KEY);

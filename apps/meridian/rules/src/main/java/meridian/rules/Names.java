@@ -21,7 +21,7 @@ public final class Names {
   public static final int MAX_CELLS = 1 << 24;
   public static final int MAX_NATIVES = 1 << 22;
 
-  /** A subtree up to this level shares one place, so its cells need no stage between them. */
+  /** The {@link Blueprint#localLevel} of a space whose tiers are paired, or that has none. */
   public static final int LOCAL_LEVEL = 2;
 
   public static final long KEY_END = 1L << (40 + PLACE_BITS);
@@ -58,7 +58,7 @@ public final class Names {
     return key(placed(0, place(cell)));
   }
 
-  static int place(long cell) {
+  public static int place(long cell) {
     return (int) (cell >>> 4 & ((1 << PLACE_BITS) - 1));
   }
 
@@ -70,10 +70,6 @@ public final class Names {
   /** A cell's height in the tree: 0 for the smallest cells, and greater than any child's. */
   public static int level(long cell) {
     return (int) (cell & MAX_LEVEL);
-  }
-
-  static int stageOf(int level) {
-    return Math.max(0, level - LOCAL_LEVEL);
   }
 
   public static long vertex(long home, int index) {

@@ -113,6 +113,7 @@ public final class Releasing {
   private final Bag<Long, Sweep> sweeps;
   private final Bag<Long, Chore> chores;
   private final Bag<Long, Erase> erasures;
+  private final Bag<Long, Erase.PageErasure> pageErasures;
   private final Bag<Long, Clearing> clearings;
   private final Bag<Long, StreetClearing> streetClearings;
   private final Table<Long, Overlap> overlaps;
@@ -146,12 +147,13 @@ public final class Releasing {
     streetClearings =
         rules.bag(StreetClearing.class, cells, clearing -> Names.key(clearing.cells()[0]));
     streets = rules.table(Streets.class, cells, row -> Names.key(row.cell()));
-    wayPages = rules.table(WayPage.class, numbers, WayPage::page);
+    wayPages = rules.table(WayPage.class, placing.pages(), WayPage::page);
     overlaps = rules.table(Overlap.class, numbers, Overlap::key);
     flushes = rules.bag(Flush.class, numbers, _ -> Catalog.KEY);
     dueFlushes = rules.bag(Flush.FlushDue.class, numbers, _ -> Catalog.KEY);
     dueSwitches = rules.bag(Flush.SwitchDue.class, numbers, _ -> Catalog.KEY);
     dueBlocks = rules.bag(NextBlocks.BlocksDue.class, numbers, _ -> Catalog.KEY);
+    pageErasures = rules.bag(Erase.PageErasure.class, placing.pages(), Erase.PageErasure::key);
     gates = new Gates(rules, placing, index.mail(), chores);
     var dismantlings =
         rules.bag(Dismantler.Dismantling.class, placing.maps(), Dismantler.Dismantling::map);
@@ -240,18 +242,23 @@ public final class Releasing {
         });
     rules
         .rule("erase key", erasures)
-        .with(index.pages().slot())
         .with(index.origins().slot())
         .with(index.catalogs().slot())
-        .with(wayPages.slot())
-        .fire((erase, page, origin, catalog, ways, _) -> {
-          page.remove();
-          ways.remove();
+        .fire((erase, origin, catalog, out) -> {
+          out.emit(pageErasures, new Erase.PageErasure(erase.key()));
           origin.remove();
           // The first map's first page has the key of the served catalog.
           if (erase.key() != Catalog.KEY) {
             catalog.remove();
           }
+        });
+    rules
+        .rule("erase pages", pageErasures)
+        .with(index.pages().slot())
+        .with(wayPages.slot())
+        .fire((_, page, ways, _) -> {
+          page.remove();
+          ways.remove();
         });
   }
 

@@ -1,6 +1,6 @@
 package meridian.index.build;
 
-import blackboard.wire.space.PartitionTable;
+import meridian.rules.Blueprint;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class Assembly {
 
   /** What a load is of, and how it is spread. */
   public record Plan(
-      Overview overview, CellTree.Sizes sizes, PartitionTable partitions, Share share) {
+      Overview overview, CellTree.Sizes sizes, Blueprint blueprint, int partitions, Share share) {
     int vertexCount() {
       return overview.parts().vertexCount();
     }
@@ -74,7 +74,7 @@ public final class Assembly {
     this.register = register;
     this.depot = depot;
     this.progress = progress;
-    dealer = new Dealer(plan.partitions(), plan.vertexCount(), plan.sizes());
+    dealer = new Dealer(plan.blueprint(), plan.partitions(), plan.vertexCount(), plan.sizes());
     pace = new Pace(progress, BUILDING, plan.vertexCount() / plan.share().count());
   }
 
@@ -121,7 +121,7 @@ public final class Assembly {
     if (!plan.share().meets(plot, plan.vertexCount())) {
       return Optional.empty();
     }
-    Optional<Finished> found = depot.find(dealer.rootOf(plot));
+    Optional<Finished> found = depot.find(dealer.rootOf(plot, parent));
     if (found.isPresent()) {
       lacksNames = true;
       pace.advance(owns(plot) ? plot.vertexCount() : 0);
@@ -147,7 +147,7 @@ public final class Assembly {
     var dissection = new Dissection(plan.sizes().leaf(), pace::advance);
     CellTree cut =
         CellTree.of(dissection.of(excerpt.graph(), excerpt.members()), plan.sizes(), plot);
-    CellTree cells = dealer.deal(cut, plot);
+    CellTree cells = dealer.deal(cut, plot, parent);
     var builder = new Builder(excerpt, cells, register, plan.sizes().widestBoundary());
     return save(builder, cells, parent, List.of());
   }
@@ -161,7 +161,7 @@ public final class Assembly {
     int[] natives = IntStream.concat(IntStream.of(hubs), IntStream.of(cuts.natives())).toArray();
     Excerpt excerpt = Excerpt.of(overview, VertexSet.of(overview.parts(), natives), rim);
     var cell =
-        new CellTree(dealer.rootOf(plot), IntStream.range(0, natives.length).toArray(), List.of());
+        new CellTree(dealer.rootOf(plot, parent), IntStream.range(0, natives.length).toArray(), List.of());
     var builder =
         new Builder(excerpt, cell, register, plan.sizes().widestTopBoundary(plan.vertexCount()));
     Rim wider = excerpt.addedTo(rim);
@@ -175,7 +175,7 @@ public final class Assembly {
     }
     List<Finished> children =
         IntStream.range(0, plots.size())
-            .mapToObj(i -> lower.get(i).orElseGet(() -> await(plots.get(i))))
+            .mapToObj(i -> lower.get(i).orElseGet(() -> await(plots.get(i), cell.cell())))
             .toList();
     Finished built = save(builder, cell, parent, children);
     if (built.outline().open()) {
@@ -225,10 +225,10 @@ public final class Assembly {
     return root;
   }
 
-  private Finished await(Plot plot) {
+  private Finished await(Plot plot, long parent) {
     lacksNames = true;
     while (true) {
-      Optional<Finished> found = depot.findOthers(dealer.rootOf(plot));
+      Optional<Finished> found = depot.findOthers(dealer.rootOf(plot, parent));
       if (found.isPresent()) {
         return found.get();
       }

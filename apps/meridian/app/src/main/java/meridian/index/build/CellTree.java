@@ -28,6 +28,9 @@ public record CellTree(long cell, int[] natives, List<CellTree> children) {
     /** A subtree up to this level is cut and built whole, in the heap. */
     static final int REGION_LEVEL = 4;
 
+    /** A cell has about this share of the vertices that its level allows. */
+    private static final double USUAL_FILL = 0.65;
+
     public int level(long vertices) {
       int level = 0;
       while (vertices > room(level)) {
@@ -39,6 +42,18 @@ public record CellTree(long cell, int[] natives, List<CellTree> children) {
     /** The most vertices under a cell. */
     long room(int level) {
       return level == 0 ? leaf : room(level - 1) * growthTo(level);
+    }
+
+    /** About how many are under a cell of a graph. The top's cuts are near the middle. */
+    public double usualVertices(int level, int allVertices) {
+      if (level <= REGION_LEVEL) {
+        return USUAL_FILL * room(level);
+      }
+      double vertices = Math.max(1, allVertices);
+      while (vertices > room(level)) {
+        vertices /= 2;
+      }
+      return vertices;
     }
 
     /** The widest cuts get a cell each, or their cells would be too much for one task, and open. */

@@ -1,5 +1,6 @@
 package meridian.index.build;
 
+import meridian.rules.Blueprint;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import meridian.index.MeridianSpace;
 import meridian.rules.Names;
-import meridian.rules.TieredMeridian;
 
 /**
  * Spreads cells over partitions, one region at a time and knowing nothing of the others. The cells
@@ -19,7 +19,7 @@ import meridian.rules.TieredMeridian;
  * <p>A partition's cells are scattered over all its places, so that more partitions share them too.
  *
  * <p>Where each of many partitions would get only a few subtrees, one busy town would outweigh all
- * else that its partition has. Then every cell but the leaves is raised a level, which makes the
+ * else that its partition has. Then a space whose tiers are paired, or that has none, raises every cell but the leaves a level, which makes the
  * subtrees an eighth as large and a run one stage longer.
  */
 final class Dealer {
@@ -37,14 +37,12 @@ final class Dealer {
   /** With fewer for each partition, a cluster has processors to spare and wants short runs. */
   private static final int LEAST_SUBTREES = 2;
 
-  /** A cell has about this share of the vertices that its level allows. */
-  private static final double USUAL_FILL = 0.65;
-
   /** Its multiples' fractions are evenly spread, however many of them are taken. */
   private static final double GOLDEN = (Math.sqrt(5) - 1) / 2;
 
   private static final int PLACES = 1 << Names.PLACE_BITS;
 
+  private final Blueprint blueprint;
   private final PartitionTable table;
 
   /** Each partition's first place, and then the count of places. */
@@ -54,12 +52,16 @@ final class Dealer {
   private final int allVertices;
   private final boolean raising;
 
-  Dealer(PartitionTable space, int vertexCount, CellTree.Sizes sizes) {
+  /** The highest level, before any raising, of a subtree that shares one place. */
+  private final int localLevel;
+
+  Dealer(Blueprint blueprint, int partitionCount, int vertexCount, CellTree.Sizes sizes) {
+    this.blueprint = blueprint;
     // Cells keep to their tiers even where those share partitions, which a restore may change.
-    List<Integer> shares = space.shares();
+    List<Integer> shares = blueprint.shares();
     table =
         new PartitionTable(
-            shares, Math.clamp(space.partitions(), shares.size(), PLACES), space.inPlace());
+            shares, Math.clamp(partitionCount, shares.size(), PLACES), blueprint.inPlace());
     firstPlaces = new int[table.partitions() + 1];
     int place = 0;
     for (int partition = 0; partition <= table.partitions(); partition++) {
@@ -71,25 +73,31 @@ final class Dealer {
     int partitions = table.partitions();
     this.sizes = sizes;
     allVertices = vertexCount;
-    double each = vertexCount / (USUAL_FILL * sizes.room(Names.LOCAL_LEVEL)) / partitions;
+    double each = vertexCount / sizes.usualVertices(Names.LOCAL_LEVEL, vertexCount) / partitions;
     raising =
-        partitions >= MANY_PARTITIONS
+        blueprint.isPaired()
+            && partitions >= MANY_PARTITIONS
             && each >= LEAST_SUBTREES
             && each < FEW_SUBTREES
             && sizes.level(vertexCount) < Names.MAX_LEVEL;
+    localLevel = blueprint.localLevel() - (raising ? 1 : 0);
   }
 
   /** The whole name of a plot's root. */
-  long rootOf(Plot plot) {
+  long rootOf(Plot plot, long parent) {
     int level = sizes.level(plot.vertexCount());
-    long turn = turn(level, plot.offset(), plot.vertexCount());
     long cell = raised(Names.cell(plot.lastCell(), level));
-    return Names.placed(cell, place(partitionFor(tier(cell), level, turn), turn));
+    if (parent != Names.NO_CELL && Names.level(parent) <= blueprint.localLevel()) {
+      return Names.placed(cell, Names.place(parent));
+    }
+    int turnsLevel = Math.max(level, localLevel);
+    long turn = turn(turnsLevel, plot.offset(), plot.vertexCount());
+    return Names.placed(cell, place(partitionFor(tier(cell), turnsLevel, turn), turn));
   }
 
   /** The same tree, with each cell's place in its name. */
-  CellTree deal(CellTree region, Plot plot) {
-    return new Round(region, plot).dealt();
+  CellTree deal(CellTree region, Plot plot, long parent) {
+    return new Round(region, plot).dealt(rootOf(plot, parent));
   }
 
   private long raised(long cell) {
@@ -97,23 +105,19 @@ final class Dealer {
   }
 
   private boolean isUpper(CellTree tree) {
-    return Names.level(raised(tree.cell())) > Names.LOCAL_LEVEL;
+    return Names.level(raised(tree.cell())) > blueprint.localLevel();
   }
 
+  /**
+   * Two of the top's long tasks must not get the same turn. Where a tier has a partition for each
+   * of its level's cells, the turns are shortened so that they go through it once.
+   */
   private long turn(int level, int offset, int vertexCount) {
-    return (long) ((offset + vertexCount / 2.0) / usualVertices(level));
-  }
-
-  /** The top's cuts are near the middle, and two of its long tasks must not get the same turn. */
-  private double usualVertices(int level) {
-    if (level <= CellTree.Sizes.REGION_LEVEL) {
-      return USUAL_FILL * sizes.room(level);
+    double vertices = sizes.usualVertices(level, allVertices);
+    if (!blueprint.isPaired()) {
+      vertices = Math.min(vertices, (double) allVertices / table.size(blueprint.tier(level)));
     }
-    double vertices = Math.max(1, allVertices);
-    while (vertices > sizes.room(level)) {
-      vertices /= 2;
-    }
-    return vertices;
+    return (long) ((offset + vertexCount / 2.0) / vertices);
   }
 
   /** Each level starts elsewhere. Partition 0 also coordinates the runs, so it has no turn. */
@@ -125,7 +129,7 @@ final class Dealer {
   }
 
   private int tier(long cell) {
-    return TieredMeridian.tier(Names.level(cell), table.tiers());
+    return blueprint.tier(Names.level(cell));
   }
 
   private int partitionOf(int place) {
@@ -164,9 +168,8 @@ final class Dealer {
       this.plot = plot;
     }
 
-    CellTree dealt() {
-      long root = rootOf(plot);
-      int rootsPlace = (int) (Names.key(root) >>> 40);
+    CellTree dealt(long root) {
+      int rootsPlace = Names.place(root);
       piles[0] = 1;
       piles[partitionOf(rootsPlace)] += bytes(region);
       collect(region, plot.offset());
@@ -179,8 +182,7 @@ final class Dealer {
     void collect(CellTree parent, int offset) {
       for (CellTree child : isUpper(parent) ? parent.children() : List.<CellTree>of()) {
         int count = child.vertexCount();
-        int local = Names.LOCAL_LEVEL - (raising ? 1 : 0);
-        int level = Math.max(local, Names.level(child.cell()));
+        int level = Math.max(localLevel, Names.level(child.cell()));
         var card = new Card(child, level, turn(level, offset, count));
         (isUpper(child) ? upperCells : subtrees).add(card);
         collect(child, offset);

@@ -1,6 +1,8 @@
 package meridian.index.load;
 
-import blackboard.api.Program;
+import java.util.OptionalInt;
+import meridian.index.ProgramMaker;
+import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
@@ -8,7 +10,6 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.access.Need;
-import blackboard.wire.control.DefaultPartitions;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -42,12 +43,8 @@ import meridian.index.release.ServedGraph;
 import meridian.index.release.Settings;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
-import meridian.rules.MeridianWithDoors;
 import meridian.rules.Standing;
 import meridian.rules.Steer;
-import meridian.rules.TallMeridian;
-import meridian.rules.TallMeridianWithDoors;
-import meridian.rules.TieredMeridian;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +56,6 @@ public final class Loader {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
-
-  private static final int LEAST_PARTITIONS_FOR_SIX_TIERS = 64;
 
   /**
    * What to load.
@@ -102,6 +97,7 @@ public final class Loader {
   private final Deployment deployment;
   private final Consumer<String> progress;
   private @Nullable Turn taken;
+  private Optional<Blueprint> given = Optional.empty();
 
   public Loader(
       Blackboard cluster, String space, Deployment deployment, Consumer<String> progress) {
@@ -114,6 +110,12 @@ public final class Loader {
     }
     // A release that keeps the rules is only writes to the nodes, so they would not refuse it.
     cluster.requireRole(Need.ADMIN, space);
+  }
+
+  /** Has a new space laid out so, whatever its graph. */
+  public Loader layingOut(Blueprint blueprint) {
+    given = Optional.of(blueprint);
+    return this;
   }
 
   /** Fixes the next load's place among rival releases, before its graph takes minutes to read. */
@@ -165,8 +167,8 @@ public final class Loader {
     if (loaded.isEmpty()) {
       MeridianSpace.requireFinalized(cluster, "a first load");
       long[] fingerprint = fingerprint(overview, job);
-      Space space = spaceFor(fingerprint, job, rules(job, sizes)).within(PATIENCE);
-      var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(space.spec()), job.share());
+      Space space = spaceFor(fingerprint, job, sizes).within(PATIENCE);
+      var plan = plan(overview, sizes, MeridianSpace.blueprint(space.spec()), space, job);
       new FirstLoad(space, new LoadRight(cluster, space, job.share(), fingerprint))
           .run(plan, job.origins(), job.columns(), progress);
     } else {
@@ -175,7 +177,7 @@ public final class Loader {
         throw Release.superseded();
       }
       Settings settings = settings(space, job);
-      var plan = new Assembly.Plan(overview, sizes, settings.table(), job.share());
+      var plan = plan(overview, sizes, settings.blueprint(), space, job);
       Release.run(cluster, space, settings, plan, job, turn.run(), progress);
     }
     return overview.edgeCount();
@@ -250,7 +252,7 @@ public final class Loader {
     }
   }
 
-  private Space spaceFor(long[] fingerprint, Job job, Class<? extends Program> rules) {
+  private Space spaceFor(long[] fingerprint, Job job, CellTree.Sizes sizes) {
     if (!job.share().isFirst()) {
       return awaitSpace(fingerprint);
     }
@@ -262,7 +264,7 @@ public final class Loader {
     if (begun.isPresent()) {
       progress.accept("going on with an unfinished load");
       SpaceInfo spec = begun.get().spec();
-      MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
+      MeridianSpace.deploy(cluster, spec, MeridianSpace::blueprint);
       deployment
           .replicas()
           .ifPresent(
@@ -276,23 +278,29 @@ public final class Loader {
       progress.accept("dropping an unfinished load");
       cluster.dropIfUnchanged(unfinished.get());
     }
-    Space space = MeridianSpace.open(cluster, cluster.deploy(name, rules, deployment));
+    Space space = MeridianSpace.open(cluster, create(job, sizes));
     LoadRight.label(cluster, space.within(PATIENCE), fingerprint);
     return space;
   }
 
-  private Class<? extends Program> rules(Job job, CellTree.Sizes sizes) {
-    int nodes = cluster.client().map().join().members().size();
-    int partitions = deployment.partitions().orElse(DefaultPartitions.on(nodes));
-    if (!job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS)) {
-      return Meridian.class;
-    }
-    boolean doors = MeridianSpace.suitsDoors(partitions);
-    if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL
-        && job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_SIX_TIERS)) {
-      return doors ? TallMeridianWithDoors.class : TallMeridian.class;
-    }
-    return doors ? MeridianWithDoors.class : TieredMeridian.class;
+  private SpaceInfo create(Job job, CellTree.Sizes sizes) {
+    var architect = new Architect(job.graph().vertexCount(), sizes);
+    int partitions =
+        deployment
+            .partitions()
+            .orElseGet(() -> architect.partitionsOn(cluster.client().map().join().members()));
+    boolean inTiers = job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS);
+    Blueprint blueprint =
+        given.orElseGet(() -> inTiers ? architect.blueprint(partitions) : Blueprint.WITHOUT_TIERS);
+    return cluster.deploy(
+        name,
+        ProgramMaker.of(blueprint).getClass(),
+        new Deployment(OptionalInt.of(partitions), deployment.traced(), deployment.replicas()));
+  }
+
+  private static Assembly.Plan plan(
+      Overview overview, CellTree.Sizes sizes, Blueprint blueprint, Space space, Job job) {
+    return new Assembly.Plan(overview, sizes, blueprint, space.spec().partitions(), job.share());
   }
 
   private Space awaitSpace(long[] fingerprint) {

@@ -1,5 +1,7 @@
 package meridian.index.load;
 
+import java.util.stream.Gatherers;
+import meridian.rules.Blueprint;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import meridian.rules.Delivery;
  * first runs of real traffic take seconds.
  */
 public final class TrialRuns {
+  private static final int CHANGES_PER_REQUEST = 100;
   private static final int LEAST_SECONDS = 5;
   private static final int MOST_SECONDS = 20;
   private static final int EDGES_PER_SECOND = 600_000;
@@ -78,11 +81,16 @@ public final class TrialRuns {
 
   private void apply(List<TrafficRow> rows) {
     List<Record> changes = batches.apply(rows).tuples();
-    uploads.all(MeridianSpace.hasDoors(space.spec()) ? deliveries(changes) : changes);
+    Blueprint blueprint = MeridianSpace.blueprint(space.spec());
+    uploads.all(blueprint.isMadeWithDoors() ? deliveries(changes, blueprint.doors()) : changes);
     space.freshVersion();
   }
 
-  private static List<Record> deliveries(List<Record> changes) {
-    return List.copyOf(Delivery.of(changes.stream().map(Change.class::cast).toList()));
+  private static List<Record> deliveries(List<Record> changes, int doors) {
+    return changes.stream()
+        .map(Change.class::cast)
+        .gather(Gatherers.windowFixed(CHANGES_PER_REQUEST))
+        .<Record>flatMap(some -> Delivery.of(some, doors).stream())
+        .toList();
   }
 }

@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
@@ -161,7 +160,7 @@ public final class Release {
       }
       var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
       long wanted = numbers.map(settings.leastMap());
-      int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
+      int end = numbers.firstCell(plan.cellCount(), MeridianSpace.keptMaps(space, before.served())) + plan.cellCount();
       settings.deployRules();
       read(mirror, DataLoss::missingStart).forEach(space::write);
       if (settings.mayOverlap(space, before.served())) {
@@ -211,6 +210,10 @@ public final class Release {
             TimeUnit.SECONDS);
     OriginCarrier origins;
     try {
+      if (map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS) {
+        // Now that it has begun, the rules refuse traffic that would pass this map's doors by.
+        settings.deployRules();
+      }
       shutOutEarlierLoaders();
       Settlement.makeUp(space, mirror, leftovers, progress);
       // What a failed task holds can be carried over only if it is applied first.
@@ -314,15 +317,6 @@ public final class Release {
         hasSamePlaces,
         job.columns(),
         new Pace(progress, MATCHING, old.vertexCount()));
-  }
-
-  /** A replaced map keeps its catalog until the last of its cells is deleted. */
-  private List<Catalog> keptMaps(State state) {
-    Catalog served = state.served();
-    return Stream.concat(
-            Stream.of(served),
-            space.scan(Match.of(Catalog.class)).filter(one -> one.map() < served.map()))
-        .toList();
   }
 
   /**
@@ -451,7 +445,7 @@ public final class Release {
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
-    boolean inTiers = plan.partitions().shares().size() > 1;
+    boolean inTiers = plan.blueprint().tiers() > 1;
     State state =
         new SwitchOrders(
                 map,

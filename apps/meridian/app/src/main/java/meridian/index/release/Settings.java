@@ -1,6 +1,6 @@
 package meridian.index.release;
 
-import blackboard.api.Program;
+import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -13,12 +13,8 @@ import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
 import meridian.rules.Catalog;
-import meridian.rules.MeridianInPlace;
-import meridian.rules.MeridianInPlaceWithDoors;
-import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
 import meridian.rules.Roster;
-import meridian.rules.TieredMeridian;
 
 /**
  * What a release changes beside the map. The rules come first. The tiers and the replicas are
@@ -61,15 +57,13 @@ public final class Settings {
   }
 
   /** The tiers to deal the new map's cells to. No key moves when the space gains them. */
-  public PartitionTable table() {
-    return addsTiers
-        ? new PartitionTable(
-            Arrays.stream(addsDoors() ? MeridianWithDoors.shares() : TieredMeridian.shares())
-                .boxed()
-                .toList(),
-            spec.partitions(),
-            true)
-        : MeridianSpace.table(spec);
+  public Blueprint blueprint() {
+    if (!addsTiers) {
+      return MeridianSpace.blueprint(spec);
+    }
+    return spec.partitions() >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS
+        ? Blueprint.IN_PLACE_WITH_DOORS
+        : Blueprint.IN_PLACE;
   }
 
   /**
@@ -86,17 +80,9 @@ public final class Settings {
                 .allMatch(cell -> MeridianSpace.isInTierOfGate(cell, table)));
   }
 
-  private boolean addsDoors() {
-    return addsTiers && MeridianSpace.suitsDoors(spec.partitions());
-  }
-
-  private Program tieredRules() {
-    return addsDoors() ? new MeridianInPlaceWithDoors() : new MeridianInPlace();
-  }
-
   /** The new map's number says whether its traffic goes through doors that the space has gained. */
   long leastMap() {
-    return table().inPlace() && table().tiers() == MeridianWithDoors.TIERS
+    return blueprint().inPlace() && blueprint().hasTierOfDoors()
         ? Catalog.FIRST_MAP_BEHIND_NEW_DOORS
         : 0;
   }
@@ -108,7 +94,7 @@ public final class Settings {
   /** Until the upgrade is finalized, a space keeps the last release's rules. */
   void deployRules() {
     if (MeridianSpace.isFinalized(cluster) || !MeridianSpace.hasRecentRules(spec)) {
-      MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
+      MeridianSpace.deploy(cluster, spec, MeridianSpace::blueprint);
     }
   }
 
@@ -124,7 +110,7 @@ public final class Settings {
           spec,
           now -> {
             check.run();
-            return MeridianSpace.hasTiers(now) ? MeridianSpace.rules(now) : tieredRules();
+            return MeridianSpace.hasTiers(now) ? MeridianSpace.blueprint(now) : blueprint();
           });
     }
     replicas.ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, check));

@@ -2,6 +2,10 @@ package meridian.index.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.index.load.Architect;
+import meridian.index.ProgramMaker;
+import meridian.rules.Blueprints;
+import meridian.rules.Blueprint;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
@@ -12,12 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.rules.Delivery;
 import meridian.rules.Meridian;
-import meridian.rules.MeridianInPlace;
 import meridian.rules.Names;
 import meridian.rules.Shape;
-import meridian.rules.TallMeridian;
-import meridian.rules.TallMeridianWithDoors;
-import meridian.rules.TieredMeridian;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,15 +44,15 @@ class DealerTest {
   }
 
   private CellTree deal(CellTree tree, int partitions) {
-    return deal(tree, new PartitionTable(PartitionTable.ONE_TIER, partitions));
+    return deal(tree, Blueprint.WITHOUT_TIERS, partitions);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 16", "16, 16", "64, 17", "1000, 1000"})
   void eachCellIsInItsLevelsTierHoweverManyPartitionsShareThem(int loadedOn, int restoredOn) {
-    checkTiers(Schema.of(new TieredMeridian(), null), loadedOn, restoredOn);
-    checkTiers(Schema.of(new TallMeridian(), null), loadedOn, restoredOn);
-    checkTiers(Schema.of(new TallMeridianWithDoors(), null), loadedOn, restoredOn);
+    Stream.of(Blueprints.values())
+        .filter(it -> it.blueprint.isMadeInTiers())
+        .forEach(it -> checkTiers(it.blueprint, schemaOf(it.blueprint), loadedOn, restoredOn));
   }
 
   @ParameterizedTest
@@ -60,52 +60,74 @@ class DealerTest {
   void cellsOfHighNumbersKeepToTiersThatWereAddedInPlace(int partitions) {
     cellCount = Names.MAX_CELLS - 5000;
     Schema before = Schema.of(new Meridian(), null);
-    checkTiers(Schema.of(new MeridianInPlace(), before.layout()), partitions, partitions);
+    checkTiers(Blueprint.IN_PLACE, Schema.of(ProgramMaker.of(Blueprint.IN_PLACE), before.layout()), partitions, partitions);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 16})
   void theWidestCellsOfALevelGetAPartitionEach(int cells) {
-    checkWidestCells(Schema.of(new TallMeridian(), null), cells);
-    checkWidestCells(Schema.of(new TallMeridianWithDoors(), null), cells);
+    checkWidestCells(Blueprints.TALL_PAIRED.blueprint, cells);
+    checkWidestCells(Blueprints.TALL_PAIRED_WITH_DOORS.blueprint, cells);
   }
 
-  private static void checkWidestCells(Schema schema, int cells) {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 8, 16, 32, 128})
+  void soDoAllCellsFromATallGraphsSubtreesUp(int cells) {
+    checkWidestCells(new Architect(700_000_000, CellTree.Sizes.USUAL).blueprint(256), cells);
+  }
+
+  @Test
+  void aTallGraphsRegionsLieWithTheCellAboveThem() {
     int vertices = 700_000_000;
-    var dealer = new Dealer(schema.layout().table(256), vertices, CellTree.Sizes.USUAL);
+    Blueprint blueprint = new Architect(vertices, CellTree.Sizes.USUAL).blueprint(256);
+    var dealer = new Dealer(blueprint, 256, vertices, CellTree.Sizes.USUAL);
+    long above = dealer.rootOf(new Plot(70_000_000, 6_000_000, 0, 9000), Names.cell(9001, 6));
+    CellTree region = wholeTree(4);
+    assertThat(cells(dealer.deal(region, new Plot(75_000_000, 900_000, 0, cellCount), above)))
+        .allMatch(tree -> Names.place(tree.cell()) == Names.place(above));
+  }
+
+  private static Schema schemaOf(Blueprint blueprint) {
+    return Schema.of(ProgramMaker.of(blueprint), null);
+  }
+
+  private static void checkWidestCells(Blueprint blueprint, int cells) {
+    Schema schema = schemaOf(blueprint);
+    int vertices = 700_000_000;
+    var dealer = new Dealer(blueprint, 256, vertices, CellTree.Sizes.USUAL);
     assertThat(
             IntStream.range(0, cells)
                 .mapToLong(
-                    i -> dealer.rootOf(new Plot(vertices / cells * i, vertices / cells, i, 1)))
+                    i -> dealer.rootOf(new Plot(vertices / cells * i, vertices / cells, i, 1), Names.NO_CELL))
                 .mapToObj(cell -> schema.type(Shape.class).partitionOf(Names.key(cell), 256)))
         .doesNotHaveDuplicates();
   }
 
   @Test
-  void aTallSpacesRequestsWaitForThreePartitionsAndNotTheCoordinator() {
-    var deliveries = Schema.of(new TallMeridianWithDoors(), null).type(Delivery.class);
+  void anOldTallSpacesRequestsWaitForThreePartitionsAndNotTheCoordinator() {
+    var deliveries = schemaOf(Blueprints.TALL_PAIRED_WITH_DOORS.blueprint).type(Delivery.class);
     assertThat(
             IntStream.range(0, 1 << Names.PLACE_BITS)
-                .map(place -> deliveries.partitionOf(Delivery.doorOf(Names.placed(0, place)), 256)))
+                .map(place -> deliveries.partitionOf(Delivery.doorOf(Names.placed(0, place), Blueprint.PAIRED), 256)))
         .containsOnly(1, 2, 3);
   }
 
-  private void checkTiers(Schema schema, int loadedOn, int restoredOn) {
+  private void checkTiers(Blueprint blueprint, Schema schema, int loadedOn, int restoredOn) {
     PartitionTable restored = schema.layout().table(restoredOn);
-    assertThat(cells(deal(tree(6), schema.layout().table(loadedOn))))
+    assertThat(cells(deal(tree(6), blueprint, loadedOn)))
         .allSatisfy(tree -> {
           int partition = schema.type(Shape.class).partitionOf(Names.key(tree.cell()), restoredOn);
           assertThat(restored.tierOf(partition))
-              .isEqualTo(TieredMeridian.tier(Names.level(tree.cell()), restored.tiers()));
+              .isEqualTo(blueprint.tier(Names.level(tree.cell())));
         });
   }
 
-  private CellTree deal(CellTree tree, PartitionTable partitions) {
+  private CellTree deal(CellTree tree, Blueprint blueprint, int partitions) {
     int vertices = tree.vertexCount();
     // A tree without leaves stands for part of a graph that is too large to be raised.
     boolean whole = cells(tree).anyMatch(cell -> Names.level(cell.cell()) == 0);
-    return new Dealer(partitions, whole ? vertices : Integer.MAX_VALUE, CellTree.Sizes.USUAL)
-        .deal(tree, new Plot(0, vertices, 0, cellCount));
+    return new Dealer(blueprint, partitions, whole ? vertices : Integer.MAX_VALUE, CellTree.Sizes.USUAL)
+        .deal(tree, new Plot(0, vertices, 0, cellCount), Names.NO_CELL);
   }
 
   @ParameterizedTest

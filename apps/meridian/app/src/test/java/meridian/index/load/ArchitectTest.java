@@ -1,0 +1,76 @@
+package meridian.index.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.program.Schema;
+import blackboard.wire.control.Member;
+import blackboard.wire.space.PartitionTable;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.index.ProgramMaker;
+import meridian.index.build.CellTree;
+import meridian.rules.Blueprint;
+import meridian.rules.Delivery;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchitectTest {
+  private static final int TALL = 790_000_000;
+
+  private static Architect architect(int vertices) {
+    return new Architect(vertices, CellTree.Sizes.USUAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 12, 2, 1 9 2",
+    "20000000, 12, 3, 1 7 2 2",
+    "20000000, 24, 3, 2 16 4 2",
+    "5000000, 64, 1, 2 44 11 5 2",
+    "790000000, 256, 5, 2 175 40 20 10 5 2 2"
+  })
+  void theSubtreesGetMostPartitions(int vertices, int partitions, int localLevel, String sizes) {
+    Blueprint blueprint = architect(vertices).blueprint(partitions);
+    var table = new PartitionTable(blueprint.shares(), partitions);
+    assertThat(blueprint.localLevel()).isEqualTo(localLevel);
+    assertThat(IntStream.range(0, table.tiers()).mapToObj(tier -> "" + table.size(tier)))
+        .containsExactly(sizes.split(" "));
+  }
+
+  @Test
+  void everyGraphAndCountOfPartitionsHasALayout() {
+    for (int vertices = 1; vertices > 0; vertices *= 2) {
+      for (int partitions = 1; partitions <= 4096; partitions += 1 + partitions / 30) {
+        List<Integer> shares = architect(vertices).blueprint(partitions).shares();
+        assertThat(shares).hasSizeBetween(3, 8).allMatch(share -> share > 0 && share <= 1000);
+        assertThat(shares.stream().mapToInt(it -> it).sum()).isEqualTo(512);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 256, 385, 1000})
+  void aTallGraphHasOneDoorBesideTheCoordinator(int partitions) {
+    Blueprint blueprint = architect(TALL).blueprint(partitions);
+    Schema schema = Schema.of(ProgramMaker.of(blueprint), null);
+    assertThat(blueprint.doors()).isOne();
+    assertThat(schema.layout().table(partitions).size(0)).isEqualTo(2);
+    assertThat(schema.type(Delivery.class).partitionOf(1L, partitions)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000000, 3, 11, 12",
+    "20000000, 3, 2, 12",
+    "20000000, 3, 11, 33",
+    "790000000, 32, 16, 256"
+  })
+  void aLargeGraphGetsAPartitionForEachCore(int vertices, int nodes, int cores, int partitions) {
+    var member = new Member(1, new Member.Profile("", "", "", "", cores, 0), 0, true, false);
+    assertThat(architect(vertices).partitionsOn(Collections.nCopies(nodes, member)))
+        .isEqualTo(partitions);
+  }
+}
