@@ -53,7 +53,7 @@ None of these has been shown on real processes.
 
 - **Kafka.** A group's offsets are still read from a coordinator that may be deposed, and a topic's settings from any broker. A broker that is in sync, but that the client cannot reach, holds up starts and verdicts. A reader that dies before it sets a bad record aside has its repeat judged by a newer map.
 - **Takes.** Java takes were 6 to 51% slower than on 0.6.0 in three pairs of runs at a load of 80 to 105; measure them on idle cores. A backup that is made during keyed takes lists delivered tuples as in doubt.
-- **Meridian.** A map that is released again costs a lookup by id about 11% more, and a table with bearings four times as much. Any new code that walks edges must leave out made-up vertices. A partly saved keyed request may not survive a move to doors.
+- **Meridian.** A map that is released again costs a lookup by id about 11% more, and a table with bearings four times as much. Any new code that walks edges must leave out made-up vertices.
 - **Clocks.** Above nine nodes only a node's partners are asked for the time, and most of those may be fast.
 - **Tests.** Since level 4 went, `WritePlansTest` and `ZeroRowsTest` no longer cover the repeat of a write without a plan. `ClusterCommandTest.aReleaseThatHasFailed…` failed twice on a busy machine; one was before it was rewritten, and the other was not traced.
 - **Not yet tried by anyone but their authors:** the Kafka fixes, turning round, the charging of memory, and dozers.

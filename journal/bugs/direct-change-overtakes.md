@@ -19,9 +19,20 @@
 
 A program can now keep tuples for its rules, with `Bag.refuseWrites`, and the partition's leader refuses them to every role. All of Meridian's programs whose served map uses doors refuse bare traffic, and the loader's trial runs go through the doors.
 
-A space that has gained doors was the hard part. For 11 minutes a keyed request still goes to the map before, as bare changes, to learn whether it is a repeat. A repeat gets its stored reply before the program is asked, so a refusal means that it is none, and the service goes on to the next map.
-A restore on other partitions takes the doors' tier away but leaves them in use, so such a space gets programs of its own, which a deploy chooses by the served map.
+A space that gains doors was the hard part, since its old map needs bare changes until the switch.
 
-The release that brings doors deploys the refusing rules just after its switch, since the old map needs bare changes until then. If its loader dies between the two, the next release deploys them.
+The first mend deployed the refusing rules just after the switch. That left two holes, both shown by `HandmadeTuplesTest`:
 
-`HandmadeTuplesTest` has all three kinds of space.
+- A loader that died between the two left the new map open to bare changes. So did any later release without `--tiers`, once an abandoned one had raised the maps' numbers.
+- For 11 minutes a keyed request still goes to the map before, to learn whether it is a repeat. If only some partitions had saved its first attempt, the others refused it, and the service wrote all its rows again. The saved ones then undid later traffic.
+
+| Option | Why not |
+|---|---|
+| Deploy the refusal just before the switch | A loader that dies then stops all traffic. |
+| Services use the doors only once they see the refusal | A repeat would have other tuples than its first attempt. |
+| A refusal that reads the cell's gate | A new kind of rule in the runtime, and a gate may lie on another partition. |
+| No doors for an existing space | It gives up a feature. |
+| **The rules name the cells that may take bare traffic** | Chosen. |
+
+Meridian's program now [takes arguments](../a-layout-for-each-graph.md). Once a map behind new doors has been begun, every deploy lists the cell numbers of the earlier maps that the space still keeps, and the rules refuse bare traffic for all others.
+A release deploys them before it writes a cell. They are right on both sides of the switch, so no moment is left at which a loader must be alive. The retired map takes its repeats as in any release, so the service's special case is gone.

@@ -1,5 +1,6 @@
 package meridian;
 
+import meridian.command.CarryOverCommand;
 import blackboard.cli.Conventions;
 import blackboard.net.NameCache;
 import java.util.List;
@@ -25,7 +26,7 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   /** In the order that the help lists them. */
   public static final List<Class<?>> COMMANDS =
-      List.of(LoadCommand.class, ServeCommand.class, RouteCommand.class, TrafficCommand.class);
+      List.of(LoadCommand.class, ServeCommand.class, RouteCommand.class, TrafficCommand.class, CarryOverCommand.class);
 
   private Main() {}
 

@@ -61,6 +61,8 @@ public enum FormatChange {
   ADMISSION_BY_DELAY(7),
   /** A later tier enters a run ahead of its turn, and senders say when they are done. */
   TIERS_AHEAD(7),
+  /** A write to the home of its idempotency key takes that key itself. */
+  WRITES_WITH_KEYS(7),
   ;
 
   private final int level;

@@ -51,15 +51,21 @@ class CutsTest {
   private Predicate<Message.Mail> lost = _ -> true;
   private long deafKey = SLOW;
   private long deafUntilNanos;
+  private int partitions;
 
   private void start(Kind kind) {
     start(new Prefixes.Racing(kind));
   }
 
   private void start(Program program) {
+    start(program, PARTITIONS);
+  }
+
+  private void start(Program program, int partitions) {
+    this.partitions = partitions;
     script =
         new Script(
-            5, PARTITIONS, program, Limits.forHeap(1L << 30), (_, machine) -> mayBeDeaf(machine));
+            5, partitions, program, Limits.forHeap(1L << 30), (_, machine) -> mayBeDeaf(machine));
     script.finish();
     other = script.await(new SimClients("other", script.world, script.cluster).any().space("test"));
   }
@@ -90,7 +96,7 @@ class CutsTest {
   }
 
   private Group groupOf(long key) {
-    return script.partition(script.space.type("Place").partitionOf(new Key(key, 0), PARTITIONS));
+    return script.partition(script.space.type("Place").partitionOf(new Key(key, 0), partitions));
   }
 
   private void deafenFor(long nanos) {
@@ -184,6 +190,28 @@ class CutsTest {
 
     assertThat(script.await(other.write(new Place(SLOW, 0, 1))).version())
         .isBetween(earlier, earlier + 1);
+  }
+
+  @Test
+  void theCoordinatorsOnlyCompanionAcknowledgesWithoutWaitingForTheCutToPass() {
+    start(new Prefixes.Racing(Kind.IN_RUNS), 2);
+    lost = mail -> mail.message() instanceof Message.Progress(Signal.Answer _);
+    deafKey = 0;
+    long before = script.await(script.space.write(new Place(SLOW, 0, 0))).version();
+    script.finish();
+    deafenFor(6 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(150 * MILLIS);
+
+    var write = script.space.write(new Place(SLOW, 0, 1));
+    script.runFor(500 * MILLIS);
+
+    assertThat(write).isCompleted();
+    long acknowledged = write.join().version();
+    assertThat(acknowledged).isGreaterThan(before);
+    script.leader(script.partition(0)).cutPower();
+    assertThat(script.await(other.write(new Place(0, 0, 2))).version())
+        .isGreaterThanOrEqualTo(acknowledged);
   }
 
   @Test

@@ -116,7 +116,7 @@ class PlantedBugsTest {
                 "call",
                 call -> {
                   Request request = REQUESTS.decode((byte[]) call[1]);
-                  if (request instanceof Request.Write(RequestId id, var tuples, int _)) {
+                  if (request instanceof Request.Write(RequestId id, var tuples, int _, var _)) {
                     var undated = new RequestId(id.session(), id.sequence(), id.doneBelow(), 0);
                     request = new Request.Write(undated, tuples);
                   }

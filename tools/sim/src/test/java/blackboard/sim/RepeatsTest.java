@@ -5,6 +5,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.machine.Caller;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -239,6 +240,41 @@ class RepeatsTest {
 
     assertThat(Depot.failureOf(script, different)).hasMessageContaining("a different request");
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 1));
+  }
+
+  @Test
+  void aWriteToItsKeysHomeIsOneRequestThatKeepsTheKeysPromises() {
+    List<Request> changes = new ArrayList<>();
+    Script script =
+        new Script(
+            3,
+            1,
+            new Depot(true),
+            Limits.forHeap(1L << 30),
+            (_, machine) ->
+                PlantedBugsTest.replace(
+                    Machine.class,
+                    machine,
+                    "call",
+                    call -> {
+                      if (Codec.of(Request.class).decode((byte[]) call[1])
+                          instanceof Request.Change change) {
+                        changes.add(change);
+                      }
+                      machine.call((Caller) call[0], (byte[]) call[1]);
+                    }));
+    script.await(script.space.once("first").write(new Job(1, 0)));
+    changes.clear();
+
+    long run = script.await(script.space.once("k").write(new Job(1, 1))).version();
+    assertThat(changes).singleElement().isInstanceOf(Request.Write.class);
+
+    script.leader(script.partition(0)).cutPower();
+    script.runFor(9 * 60 * SECONDS);
+    assertThat(script.await(script.space.once("k").write(new Job(1, 1))).version()).isEqualTo(run);
+    assertThat(Depot.failureOf(script, script.space.once("k").write(new Job(1, 2))))
+        .hasMessageContaining("a different request");
+    assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 0), new Job(1, 1));
   }
 
   @Test

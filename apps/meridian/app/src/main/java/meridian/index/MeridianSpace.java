@@ -1,5 +1,6 @@
 package meridian.index;
 
+import java.util.stream.Gatherers;
 import java.util.List;
 import meridian.rules.Releases;
 import meridian.rules.Blueprint;
@@ -35,6 +36,7 @@ public final class MeridianSpace {
   public static final int LEAST_PARTITIONS_FOR_DOORS = 12;
 
   private static final int MOST_DEPLOYS = 5;
+  private static final int CHANGES_PER_DELIVERY = 100;
 
   private MeridianSpace() {}
 
@@ -134,6 +136,18 @@ public final class MeridianSpace {
 
   public static Program rules(SpaceInfo spec) {
     return ProgramMaker.of(blueprint(spec));
+  }
+
+  /** A map's changes of traffic as they must be written, and in the same order at each cell. */
+  public static List<Record> throughDoors(SpaceInfo spec, long map, List<Record> changes) {
+    Blueprint blueprint = blueprint(spec);
+    return !blueprint.hasDoorsFor(map)
+        ? changes
+        : changes.stream()
+            .map(Change.class::cast)
+            .gather(Gatherers.windowFixed(CHANGES_PER_DELIVERY))
+            .<Record>flatMap(some -> Delivery.of(some, blueprint.doors()).stream())
+            .toList();
   }
 
   public static boolean hasTiers(SpaceInfo spec) {

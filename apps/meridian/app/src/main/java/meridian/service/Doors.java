@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
 
@@ -16,11 +15,7 @@ import meridian.rules.Delivery;
 record Doors(Writer.Saver saver, int count) implements Writer.Saver {
   /** A saver that goes through a map's doors, if it has any. */
   static Writer.Saver ifAny(SpaceLink.Open open, long map, Writer.Saver saver) {
-    return exist(open, map) ? new Doors(saver, open.blueprint().doors()) : saver;
-  }
-
-  private static boolean exist(SpaceLink.Open open, long map) {
-    return open.blueprint().isMadeWithDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+    return open.blueprint().hasDoorsFor(map) ? new Doors(saver, open.blueprint().doors()) : saver;
   }
 
   @Override

@@ -17,6 +17,18 @@ public record Annotations(
   /** The most that the two arrays take. */
   public static final int BYTES_PER_EDGE = Integer.BYTES + Long.BYTES;
 
+  /** A negative slot has none. */
+  public Stamp stamp(int slot) {
+    return new Stamp(
+        slot < 0 || slot >= endSeconds.length ? 0 : Integer.toUnsignedLong(endSeconds[slot]),
+        slot < 0 || slot >= observedMillis.length ? 0 : observedMillis[slot]);
+  }
+
+  /** Whether a closed edge would stay so without its incidents. */
+  public boolean isClosedByRow(long from, long to) {
+    return blocks.stream().noneMatch(it -> it.from == from && it.to == to && !it.closedByRow);
+  }
+
   /**
    * An edge that incidents close. If it exists, it has a {@link Closure} meanwhile.
    *

@@ -89,6 +89,11 @@ public record Blueprint(List<Integer> shares, boolean inPlace, int localLevel, i
     return isMadeInTiers() && hasTierOfDoors();
   }
 
+  /** Whether a map's traffic passes one. */
+  public boolean hasDoorsFor(long map) {
+    return isMadeWithDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+  }
+
   boolean isTall() {
     return tiers() >= (isPaired() ? LEAST_TALL_PAIRED_TIERS : MOST_TIERS);
   }

@@ -1,5 +1,7 @@
 package meridian.rules;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,6 +41,23 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
     return all;
   }
 
+  /** The same, and those of which the cell still knows when they were last measured. */
+  public static List<EdgeState> withObserved(
+      Shape shape, Weights weights, @Nullable Annotations notes) {
+    List<EdgeState> all = touched(shape, weights);
+    if (notes != null) {
+      var listed = new BitSet();
+      all.stream().mapToInt(it -> shape.slot(it.from, it.to)).filter(it -> it >= 0).forEach(listed::set);
+      shape.forEachEdge((slot, from, to) -> {
+        if (!listed.get(slot) && notes.stamp(slot).observedMillis() != 0) {
+          int loaded = shape.loaded(from, to);
+          all.add(new EdgeState(from, to, loaded, loaded, false, false));
+        }
+      });
+    }
+    return all;
+  }
+
   /** An edge of a cell that routes may use. */
   public static EdgeState ofOpen(Shape shape, Weights weights, long from, long to) {
     int slot = shape.slot(from, to);
@@ -55,6 +74,11 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
   /** What routes use; -1 if they may not. */
   public int weight() {
     return closed ? -1 : live;
+  }
+
+  /** The feed's row that gives it a live weight of -1. */
+  public int stop() {
+    return isShut() ? Edit.Traffic.SHUT : Edit.Traffic.CLOSED;
   }
 
   /** Up to 0.2.0 a closure was only a weight of -1, with nothing beneath. */

@@ -112,7 +112,7 @@ final class Forwarding {
       boolean keepsWeight = weighed && !successors.outdatesWeight(edge);
       live.add(stamp, ends, keepsWeight ? edge.live() : Edit.Traffic.RESET);
       if (edge.hasLiveWeight() && !weighed) {
-        stopped.add(stamp, ends, edge.isShut() ? Edit.Traffic.SHUT : Edit.Traffic.CLOSED);
+        stopped.add(stamp, ends, edge.stop());
       }
       Annotations.Block block = annotator.block(ends.from(), ends.to());
       if (block == null ? edge.closed() : block.closedByRow()) {

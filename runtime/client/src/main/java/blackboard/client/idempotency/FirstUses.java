@@ -73,6 +73,8 @@ final class FirstUses {
    */
   private static final long BEFORE_STEP_ZERO = -2;
 
+  private static final long SEQUENCE = 1;
+
   private static final Router.Leader AWAITED = new Router.Leader();
   private static final Router.Leader UNLESS_LOST = new Router.Leader(true);
 
@@ -102,6 +104,13 @@ final class FirstUses {
     return claim(mine, anchor, UNLESS_LOST)
         .exceptionallyCompose(
             failure -> isLost(failure) ? withoutHome(mine, anchor) : failedFuture(failure));
+  }
+
+  /** The same claim for a write to make, if that goes to the only partition that needs it. */
+  Optional<Request.Write.Claim> claimAt(int partition, KeyUse mine) {
+    return homeAlone && partition == home
+        ? Optional.of(new Request.Write.Claim(session, SEQUENCE, mine.encode()))
+        : Optional.empty();
   }
 
   /** Only a repeat can go on. Any other call waits, since the home may know another use. */
@@ -213,7 +222,7 @@ final class FirstUses {
     return asLookup(
             partitions.changeAs(
                 session,
-                1,
+                SEQUENCE,
                 at.partition(),
                 target,
                 id -> new Request.Remember(id, value, passTo, at.revision(), last),

@@ -105,22 +105,28 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
         content,
         forms,
         Notes.none(),
+        _ -> completedFuture(Optional.empty()),
         (replay, _) -> make.apply(replay));
   }
 
   /** Makes a call in the form that its first attempt had. */
   public <F, T> CompletableFuture<T> run(
       Types types, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
-    return run(types, form, forms, Notes.none(), make);
+    return run(types, form, forms, Notes.none(), _ -> completedFuture(Optional.empty()), make);
   }
 
+  /**
+   * @param atOnce may take the key for this use and make the call, in one request. If it gives
+   *     nothing, it has changed nothing
+   */
   <F, T> CompletableFuture<T> run(
       Types types,
       F form,
       Forms<F> forms,
       Notes<F> notes,
+      Function<KeyUse, CompletableFuture<Optional<T>>> atOnce,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
-    return run(markOf(types.spec), types.spec.revision(), form, forms, notes, make);
+    return run(markOf(types.spec), types.spec.revision(), form, forms, notes, atOnce, make);
   }
 
   private <F, T> CompletableFuture<T> run(
@@ -129,6 +135,7 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
       F form,
       Forms<F> forms,
       Notes<F> notes,
+      Function<KeyUse, CompletableFuture<Optional<T>>> atOnce,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     Attempt own = attemptOf(program, forms, form);
     KeyUse mine = notes.addTo(own.use());
@@ -148,6 +155,12 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
                       : failedFuture(different(key)));
         };
     var earlier = new EarlierAttempts(this, forms);
+    BiFunction<KeyUse, Anchor, CompletableFuture<T>> inSteps =
+        (use, anchor) ->
+            uses()
+                .claim(use, anchor)
+                .thenCompose(seen -> earlier.consider(seen, own))
+                .thenCompose(seen -> begin(seen, anchor, forms, asFirst, make));
     return space.settingOut(() ->
         anchored(
             new Anchor(own.anchor(), revision),
@@ -155,9 +168,14 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
             anchor ->
                 earlier
                     .proposal(own, anchor)
-                    .thenCompose(found -> uses().claim(found.orElse(mine), anchor))
-                    .thenCompose(seen -> earlier.consider(seen, own))
-                    .thenCompose(seen -> begin(seen, anchor, forms, asFirst, make))));
+                    .thenCompose(found ->
+                        found.isPresent()
+                            ? inSteps.apply(found.get(), anchor)
+                            : atOnce
+                                .apply(mine)
+                                .thenCompose(made ->
+                                    made.map(CompletableFuture::completedFuture)
+                                        .orElseGet(() -> inSteps.apply(mine, anchor))))));
   }
 
   /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
@@ -308,7 +326,7 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
     return new FirstUses(space, key, begunMillis, lastRevision);
   }
 
-  private Replay replay(Seen seen, Anchor anchor, int stepsAt) {
+  Replay replay(Seen seen, Anchor anchor, int stepsAt) {
     Partitions partitions = space.open.partitions;
     return new Replay(
         partitions,

@@ -61,7 +61,7 @@ final class Cutting {
   void enter(Phase phase, Optional<Schema> schema) {
     boolean isFreeRunning = schema.isPresent() && !schema.get().inRuns();
     boolean isUnderWay = isFreeRunning ? phase.closed() < phase.version() - 1 : phase.isAdmitted();
-    long present = isUnderWay && !isAlone() ? phase.cut() : Signal.NO_CUT;
+    long present = isUnderWay && !isLast(schema.isPresent() && !isFreeRunning) ? phase.cut() : Signal.NO_CUT;
     if (present != cut) {
       hear(cut);
       cut = present;
@@ -82,10 +82,13 @@ final class Cutting {
     }
   }
 
-  private boolean isAlone() {
-    return context.joint
-        ? context.partitions == 1
-        : context.table.first(context.tier + 1) - context.table.first(context.tier) == 1;
+  /**
+   * Whether no other partition can make the cut after this one. The coordinator has committed a
+   * run's cut before anybody hears of it, so its only companion need not wait either.
+   */
+  private boolean isLast(boolean worksInRuns) {
+    int cutters = context.joint ? context.partitions : context.table.size(context.tier);
+    return cutters == 1 || (cutters == 2 && worksInRuns && context.tier == 0 && context.partition == 1);
   }
 
   /** Notes the newest cut that has passed, and returns whether that is news. */

@@ -95,6 +95,9 @@ final class Attempts {
         && ledger.phase().revision() > take.taker().revision()) {
       return redate(call);
     }
+    if (change instanceof Request.Write write) {
+      sessions.refuseRivalOf(write);
+    }
     return switch (sessions.earlier(change.id())) {
       case Sessions.Earlier.Replied(byte[] reply) when !sessions.givesWay(reply, change) ->
           replay(call, change, reply, turn);
@@ -112,6 +115,9 @@ final class Attempts {
         && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(same.value())))) {
       changes.remembering().passOn(same, turn.engine());
       sessions.record(same.id(), known);
+    }
+    if (change instanceof Request.Write write) {
+      sessions.recordClaim(write);
     }
     if (Changes.joinsNextRun(change) || recallsSave(change, known)) {
       changes.leases().acknowledge(call, known, turn.engine());
@@ -164,6 +170,9 @@ final class Attempts {
     Outcome outcome = changes.make(change, turn);
     if (!(outcome instanceof Outcome.Ready(Reply reply))) {
       return outcome;
+    }
+    if (change instanceof Request.Write write) {
+      sessions.recordClaim(write);
     }
     answerOnce(call, change.id(), reply, turn.engine());
     chargeSince(before);

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.WritePlan;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
@@ -109,6 +110,34 @@ final class Sessions {
           Reply.Why.EXPIRED, "the request is too old to tell whether it was applied before");
     }
     return new Earlier.None();
+  }
+
+  /** Refuses a write whose idempotency key has had another use. */
+  void refuseRivalOf(Request.Write write) {
+    write
+        .claim()
+        .ifPresent(claim -> {
+          if (claim.value().length == 0 || claim.value().length > WritePlan.MAX_USE_BYTES) {
+            throw Refusal.invalid("a key's use cannot have " + claim.value().length + " bytes");
+          }
+          if (earlier(idOf(claim, write)) instanceof Earlier.Replied(byte[] known)
+              && !Arrays.equals(known, replyTo(claim))) {
+            throw Refusal.invalid("the write's idempotency key has had another use");
+          }
+        });
+  }
+
+  /** Notes or renews the use of a write's idempotency key, if it brings that along. */
+  void recordClaim(Request.Write write) {
+    write.claim().ifPresent(claim -> record(idOf(claim, write), replyTo(claim)));
+  }
+
+  private static RequestId idOf(Request.Write.Claim claim, Request.Write write) {
+    return new RequestId(claim.session(), claim.sequence(), 0, write.id().ageMillis());
+  }
+
+  private static byte[] replyTo(Request.Write.Claim claim) {
+    return Outgoing.REPLIES.encode(new Reply.Remembered(claim.value()));
   }
 
   /**

@@ -24,9 +24,21 @@ public sealed interface Request {
     }
   }
 
-  /** Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}. */
-  record Write(RequestId id, List<Tuple> tuples, int lastRevision) implements Change {
+  /**
+   * Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}.
+   *
+   * @param claim saved with them. If another value is remembered, the write is refused as invalid
+   */
+  record Write(RequestId id, List<Tuple> tuples, int lastRevision, @Since(7) Optional<Claim> claim)
+      implements Change {
     public static final int UNFENCED = 0;
+
+    /** What a {@link Remember} under this session and sequence would store. */
+    public record Claim(Key session, long sequence, byte[] value) {}
+
+    public Write(RequestId id, List<Tuple> tuples, int lastRevision) {
+      this(id, tuples, lastRevision, Optional.empty());
+    }
 
     public Write(RequestId id, List<Tuple> tuples) {
       this(id, tuples, UNFENCED);

@@ -1,7 +1,5 @@
 package meridian.index.load;
 
-import java.util.stream.Gatherers;
-import meridian.rules.Blueprint;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +10,6 @@ import meridian.cut.Overview;
 import meridian.graph.TrafficRow;
 import meridian.index.MeridianSpace;
 import meridian.index.traffic.TrafficBatch;
-import meridian.rules.Change;
-import meridian.rules.Delivery;
 
 /**
  * Speeds up some roads and resets them, before the catalog lets anyone see the graph. The nodes
@@ -21,7 +17,6 @@ import meridian.rules.Delivery;
  * first runs of real traffic take seconds.
  */
 public final class TrialRuns {
-  private static final int CHANGES_PER_REQUEST = 100;
   private static final int LEAST_SECONDS = 5;
   private static final int MOST_SECONDS = 20;
   private static final int EDGES_PER_SECOND = 600_000;
@@ -81,16 +76,7 @@ public final class TrialRuns {
 
   private void apply(List<TrafficRow> rows) {
     List<Record> changes = batches.apply(rows).tuples();
-    Blueprint blueprint = MeridianSpace.blueprint(space.spec());
-    uploads.all(blueprint.isMadeWithDoors() ? deliveries(changes, blueprint.doors()) : changes);
+    uploads.all(MeridianSpace.throughDoors(space.spec(), 0, changes));
     space.freshVersion();
-  }
-
-  private static List<Record> deliveries(List<Record> changes, int doors) {
-    return changes.stream()
-        .map(Change.class::cast)
-        .gather(Gatherers.windowFixed(CHANGES_PER_REQUEST))
-        .<Record>flatMap(some -> Delivery.of(some, doors).stream())
-        .toList();
   }
 }
