@@ -209,6 +209,7 @@ class CutsTest {
     assertThat(write).isCompleted();
     long acknowledged = write.join().version();
     assertThat(acknowledged).isGreaterThan(before);
+    deafenFor(0);
     script.leader(script.partition(0)).cutPower();
     assertThat(script.await(other.write(new Place(0, 0, 2))).version())
         .isGreaterThanOrEqualTo(acknowledged);

@@ -59,14 +59,13 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
 
   public Blueprint blueprint(int partitions) {
     int root = sizes.level(vertexCount);
-    int local = Integer.getInteger("x.local", localLevel(root, partitions));
+    int local = localLevel(root, partitions);
     int tiers =
         Math.clamp(
             2L + root - local - (root < TALL_LEVEL ? 1 : 0),
             LEAST_TIERS,
             Math.clamp(partitions / PARTITIONS_PER_TIER, LEAST_TIERS, Blueprint.MOST_TIERS));
-    tiers = Integer.getInteger("x.tiers", tiers);
-    int doors = Integer.getInteger("x.doors", 1);
+    int doors = 1;
     int[] sizeOfTier = new int[tiers];
     sizeOfTier[0] = partitions < LEAST_PARTITIONS_FOR_OWN_DOOR ? 1 : 1 + doors;
     sizeOfTier[1] = partitions - sizeOfTier[0];

@@ -90,7 +90,8 @@ public final class CarryOver {
     progress.accept("copying incidents, origins and feeds' progress");
     from.space.scan(Match.of(Incident.class)).forEach(this::copy);
     for (Origin origin : Standings.origins(from.space)) {
-      to.space.write(Release.readLatest(to.mirror, view -> RoadIndex.of(view).define(origin)));
+      Record same = Release.readLatest(to.mirror, view -> RoadIndex.of(view).define(origin));
+      to.space.write(same);
     }
     to.space.write(
         from.space.scan(Match.of(FeedEnd.class)).map(it -> raise(it.feed(), it.offset())).toList());
