@@ -123,6 +123,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Fewer packets for small machines](small-machines.md)
 - [Four times the machines](four-times-the-machines.md)
 - [Doors that take all traffic](doors.md)
+- [A layout for each graph](a-layout-for-each-graph.md)
 - [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
 - [Status names bad links and stalled runs](status-tells-the-truth.md)
 - [Named tokens](named-tokens.md)

@@ -42,6 +42,14 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
   /** With fewer, the cells cannot spare a partition, and the door shares the coordinator's. */
   private static final int LEAST_PARTITIONS_FOR_OWN_DOOR = 20;
 
+  /**
+   * A request waits for all doors, so a tall graph has one: its chain limits the rate before that
+   * does. Behind a short chain, many partitions can repair more than one door passes on.
+   */
+  private static final int PARTITIONS_PER_DOOR = 16;
+
+  private static final int MOST_DOORS = 3;
+
   /** The most that the level above the subtrees gets. Each higher one gets half as much. */
   private static final double UPPER_PART = 0.18;
 
@@ -65,7 +73,8 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
             2L + root - local - (root < TALL_LEVEL ? 1 : 0),
             LEAST_TIERS,
             Math.clamp(partitions / PARTITIONS_PER_TIER, LEAST_TIERS, Blueprint.MOST_TIERS));
-    int doors = 1;
+    int doors =
+        root < TALL_LEVEL ? Math.clamp(partitions / PARTITIONS_PER_DOOR - 1, 1, MOST_DOORS) : 1;
     int[] sizeOfTier = new int[tiers];
     sizeOfTier[0] = partitions < LEAST_PARTITIONS_FOR_OWN_DOOR ? 1 : 1 + doors;
     sizeOfTier[1] = partitions - sizeOfTier[0];

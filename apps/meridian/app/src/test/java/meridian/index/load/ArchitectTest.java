@@ -29,7 +29,7 @@ class ArchitectTest {
     "1000, 12, 2, 1 9 2",
     "20000000, 12, 3, 1 7 2 2",
     "20000000, 24, 3, 2 16 4 2",
-    "5000000, 64, 1, 2 44 11 5 2",
+    "5000000, 64, 1, 4 42 11 5 2",
     "790000000, 256, 5, 2 175 40 20 10 5 2 2"
   })
   void theSubtreesGetMostPartitions(int vertices, int partitions, int localLevel, String sizes) {

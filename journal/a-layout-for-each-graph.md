@@ -1,0 +1,61 @@
+# A layout for each graph
+
+## The problem
+
+At two billion edges and 400,000 updates a second, [a run took 1,050 ms](two-billion-edges-within-limits.md) on nodes that were a third busy. Levels 0 to 5 took four barriers, because the loader scattered children away from their parents.
+Each upper tier had two levels, and runs keep further apart than the slowest tier takes, so large runs kept themselves large. A keyed request took two commits, and waited for three doors and for sixteen partitions at each cut.
+Above 384 partitions there were no doors at all.
+
+On one machine of 32 cores, only six of the twelve partitions held leaves. That stopped 400,000 updates a second with 20 cores idle.
+
+Meridian had ten programs, which differed only in their tiers and doors, and none fitted either case.
+
+## One program
+
+A program takes no arguments, and a space's tiers are fixed by its first program.
+
+| Option | Verdict |
+|---|---|
+| An eleventh program, for tall graphs | It would suit one height and one count of partitions. |
+| One program of eight tiers for all | An empty tier still costs a commit and a barrier in every run. |
+| Arguments as a feature of the runtime | Every place that loads, compares or rolls back a program would have to carry them. |
+| **The loader writes a class of one statement,** which passes the numbers to the shared code | Chosen. Nodes see an ordinary jar. Nine programs are deleted, and old spaces open through the same `Blueprint`. |
+
+A client must know the blueprint without downloading the program. The space's layout has the shares, and the other two numbers are the end of an empty table's range of keys. So no deploy can change them.
+
+Two ways to do without the local level as a number were given up. Raising the levels in cells' names, as the loader did by one, would mislead the code that judges a cell's size by its level.
+Taking the tier from a cell's place leaves the last tier with an empty first stage.
+
+The pages of ids left tier 0, which would otherwise hold gigabytes on two partitions.
+
+## One commit for a request
+
+A write that goes only to its key's home carries the key's use along, and the leader stores both in one entry. If the key has another use, the write is refused and the client takes the two steps as before.
+Sending the two requests side by side would have saved the same commit. But the client would have had to combine two outcomes, and the door would still serve two calls.
+
+A door need not hold its acknowledgements during a cut if its only companion is the coordinator, which has committed the cut before it tells anybody.
+
+## The model
+
+The model of the run at two billion edges gives these, as p50 / p99 in ms.
+
+| | Freshness | Acknowledgements |
+|---|---|---|
+| Two billion edges, 400,000 a second: seven paired tiers | 1,793 / 3,020 | p99 205 |
+| As built, with 2, 175, 40, 20, 10, 5, 2 and 2 partitions | 996 / 2,191 | 29 / 151 |
+| The same with three doors | 1,006 / 2,123 | 53 / 284 |
+| The same with the door on the coordinator's partition | 1,157 / 3,898 | 42 / 528 |
+| Sixteen small nodes, 900,000 a second: paired tiers, three doors | 703 / 2,210 | 42 / 75 |
+| A tier for each level, and one door | 949 / 5,163 | 26 / 82 |
+| Three doors | 713 / 2,201 | 42 / 73 |
+| Seven doors | 944 / 2,151 | 46 / 111 |
+
+**The guess that one door suits every graph was wrong.** Behind a short chain it is the slowest tier, so such a graph keeps up to three.
+
+## The way from an old layout
+
+| Option | Verdict |
+|---|---|
+| A restore into other tiers, and then a release | Feeds would stop for the whole backup and restore. Waiting deliveries and stored replies name the old doors. |
+| `GET /v1/traffic`, posted to a new space | It loses expiry times, and cannot tell a speed of 0 from a closure. |
+| **`meridian carry-over`** | Chosen. The new space is loaded while the old one serves, and feeds stop only while their state is copied. |
