@@ -25,7 +25,12 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
   private static final int LEAST_VERTICES_PER_PARTITION = 500_000;
 
   /** With fewer for each partition, one busy town would outweigh all else that its own has. */
-  private static final int ENOUGH_SUBTREES = 8;
+  private static final int ENOUGH_SUBTREES = 5;
+
+  /** The same for subtrees that are no larger than a town, if the partitions are many. */
+  private static final int ENOUGH_SMALL_SUBTREES = 16;
+
+  private static final int MANY_PARTITIONS = 16;
 
   /** With fewer, a cluster has processors to spare and wants short runs. */
   private static final int LEAST_SUBTREES = 2;
@@ -91,12 +96,18 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
 
   private int localLevel(int root, int partitions) {
     int level = HIGHEST_LOCAL_LEVEL;
-    while (level > 1
+    while (level > USUAL_LOCAL_LEVEL
         && level > root - (Blueprint.MOST_TIERS - 2)
         && subtreesEach(level, partitions) < ENOUGH_SUBTREES) {
       level--;
     }
-    return subtreesEach(USUAL_LOCAL_LEVEL, partitions) < LEAST_SUBTREES ? USUAL_LOCAL_LEVEL : level;
+    double each = subtreesEach(USUAL_LOCAL_LEVEL, partitions);
+    boolean splitsTowns =
+        level == USUAL_LOCAL_LEVEL
+            && partitions >= MANY_PARTITIONS
+            && each >= LEAST_SUBTREES
+            && each < ENOUGH_SMALL_SUBTREES;
+    return splitsTowns ? level - 1 : level;
   }
 
   private double subtreesEach(int level, int partitions) {
