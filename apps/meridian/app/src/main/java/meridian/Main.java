@@ -1,10 +1,10 @@
 package meridian;
 
-import meridian.command.CarryOverCommand;
 import blackboard.cli.Conventions;
 import blackboard.net.NameCache;
 import java.util.List;
 import java.util.Locale;
+import meridian.command.CarryOverCommand;
 import meridian.command.LoadCommand;
 import meridian.command.RouteCommand;
 import meridian.command.ServeCommand;
@@ -26,7 +26,12 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   /** In the order that the help lists them. */
   public static final List<Class<?>> COMMANDS =
-      List.of(LoadCommand.class, ServeCommand.class, RouteCommand.class, TrafficCommand.class, CarryOverCommand.class);
+      List.of(
+          LoadCommand.class,
+          ServeCommand.class,
+          RouteCommand.class,
+          TrafficCommand.class,
+          CarryOverCommand.class);
 
   private Main() {}
 

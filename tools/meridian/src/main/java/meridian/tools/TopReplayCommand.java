@@ -1,7 +1,5 @@
 package meridian.tools;
 
-import meridian.index.ProgramMaker;
-import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import java.io.PrintWriter;
@@ -12,6 +10,8 @@ import meridian.command.ClusterOptions;
 import meridian.command.Flags;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
+import meridian.index.ProgramMaker;
+import meridian.rules.Blueprint;
 import meridian.top.ClusterReplay;
 import meridian.top.Recording;
 import meridian.top.ThreadReplay;
@@ -94,7 +94,10 @@ public final class TopReplayCommand implements Callable<Integer> {
             "the space " + cluster.space + " exists; name a new one with --space");
       }
       var spec =
-          nodes.deploy(cluster.space, ProgramMaker.of(blueprint).getClass(), Deployment.withPartitions(partitions));
+          nodes.deploy(
+              cluster.space,
+              ProgramMaker.of(blueprint).getClass(),
+              Deployment.withPartitions(partitions));
       try {
         boolean exact =
             new ClusterReplay(top, MeridianSpace.open(nodes, spec), out)

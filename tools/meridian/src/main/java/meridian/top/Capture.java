@@ -1,7 +1,5 @@
 package meridian.top;
 
-import meridian.index.load.Architect;
-import meridian.rules.Blueprint;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
@@ -28,7 +26,9 @@ import meridian.index.build.CellTree;
 import meridian.index.build.Depot;
 import meridian.index.build.Register;
 import meridian.index.build.Share;
+import meridian.index.load.Architect;
 import meridian.index.traffic.TrafficBatch;
+import meridian.rules.Blueprint;
 import meridian.rules.Change;
 import meridian.rules.Edit;
 import meridian.rules.Places;

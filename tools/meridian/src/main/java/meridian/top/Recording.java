@@ -1,6 +1,5 @@
 package meridian.top;
 
-import meridian.rules.Blueprint;
 import blackboard.wire.codec.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import meridian.graph.BadInputException;
+import meridian.rules.Blueprint;
 import meridian.rules.Change;
 import meridian.rules.Edit;
 import meridian.rules.Shape;
@@ -26,7 +26,11 @@ import meridian.rules.Shape;
  * @param regions what each region's root offered its parent before any traffic
  */
 public record Recording(
-    String graph, Blueprint blueprint, List<Shape> cells, List<Edit.Reshaped> regions, List<Run> runs) {
+    String graph,
+    Blueprint blueprint,
+    List<Shape> cells,
+    List<Edit.Reshaped> regions,
+    List<Run> runs) {
   private static final Codec<Recording> CODEC = Codec.of(Recording.class);
 
   /** What reached the top in a run that had so many updates in the whole graph. */

@@ -5,11 +5,11 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.machine.Caller;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.core.limits.Limits;
+import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
 import blackboard.sim.Depot.Job;
 import blackboard.wire.codec.Codec;

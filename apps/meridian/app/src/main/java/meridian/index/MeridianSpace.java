@@ -1,9 +1,5 @@
 package meridian.index;
 
-import java.util.stream.Gatherers;
-import java.util.List;
-import meridian.rules.Releases;
-import meridian.rules.Blueprint;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
@@ -18,15 +14,19 @@ import blackboard.wire.Digests;
 import blackboard.wire.FormatChange;
 import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import meridian.graph.BadInputException;
+import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
 import meridian.rules.Names;
+import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.Unloading;
 
@@ -187,7 +187,8 @@ public final class MeridianSpace {
       return ProgramMaker.of(blueprint);
     }
     Space space = cluster.space(spec.name(), rules(spec));
-    long lastMap = space.read(Match.of(Releases.class).at(Catalog.KEY)).map(Releases::lastMap).orElse(0L);
+    long lastMap =
+        space.read(Match.of(Releases.class).at(Catalog.KEY)).map(Releases::lastMap).orElse(0L);
     if (lastMap < Catalog.FIRST_MAP_BEHIND_NEW_DOORS) {
       return ProgramMaker.of(blueprint);
     }

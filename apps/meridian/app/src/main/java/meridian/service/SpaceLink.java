@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
@@ -35,6 +34,7 @@ import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
+import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Blueprint;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +19,7 @@ import meridian.index.build.Register;
 import meridian.index.build.Share;
 import meridian.index.search.Ascent;
 import meridian.index.search.KeptClimbs;
+import meridian.rules.Blueprint;
 import meridian.rules.Clique;
 import meridian.rules.Names;
 import meridian.rules.Times;
@@ -50,9 +50,7 @@ public class Interpreter extends LocalSpace implements Tables {
             return maker.apply(Interpreter.this::write);
           }
         };
-    var plan =
-        new Assembly.Plan(
-            overview, sizes, Blueprint.WITHOUT_TIERS, PARTITIONS, Share.ALL);
+    var plan = new Assembly.Plan(overview, sizes, Blueprint.WITHOUT_TIERS, PARTITIONS, Share.ALL);
     var register = new Register(parts, origins, 0, Columns.TEMPORARY);
     write(new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow());
   }

@@ -2,7 +2,6 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.rules.Blueprints;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
@@ -10,6 +9,7 @@ import blackboard.program.TupleType;
 import blackboard.program.WritersLimit;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.rules.Blueprints;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
 import meridian.rules.Edit;
@@ -23,7 +23,8 @@ class OpenRecordsTest {
   @ParameterizedTest
   @EnumSource
   void aFeedMaySendTrafficButNothingOfTheMap(Blueprints layout) {
-    Schema schema = Programs.load(ProgramJar.of(ProgramMaker.of(layout.blueprint).getClass()), null);
+    Schema schema =
+        Programs.load(ProgramJar.of(ProgramMaker.of(layout.blueprint).getClass()), null);
     boolean isDirect = !layout.blueprint.isMadeWithDoors();
     int door = Delivery.doorOf(0, layout.blueprint.doors());
     WritersLimit limit = schema.writersLimit().orElseThrow();
@@ -34,11 +35,7 @@ class OpenRecordsTest {
 
     var traffic = new Change(0, new Edit.Traffic(new long[] {1}, new long[] {2}, new int[] {3}));
     var lift = new Change(1, new Edit.Lift(1, 2));
-    assertThat(
-            List.of(
-                new Delivery(door, List.of(traffic)),
-                Steer.NOTHING,
-                IncidentReport.NOTHING))
+    assertThat(List.of(new Delivery(door, List.of(traffic)), Steer.NOTHING, IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
     assertThat(limit.allowsWriteOf(traffic)).isTrue();
     assertThat(schema.types())

@@ -1,9 +1,9 @@
 package meridian.index;
 
-import meridian.rules.Blueprint;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import meridian.rules.Blueprint;
 import org.junit.jupiter.api.Test;
 
 class PhantomsTest {

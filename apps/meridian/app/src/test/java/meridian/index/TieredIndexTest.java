@@ -2,10 +2,6 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import meridian.rules.IdPage;
-import meridian.rules.Blueprints;
-import meridian.rules.Blueprint;
 import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -31,9 +27,12 @@ import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.Leftovers;
 import meridian.index.release.ServedGraph;
+import meridian.rules.Blueprint;
+import meridian.rules.Blueprints;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
+import meridian.rules.IdPage;
 import meridian.rules.Releasing;
 import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterAll;
@@ -43,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cells are so small here that every tier has some. */
@@ -64,7 +64,8 @@ class TieredIndexTest {
   private static Space load(
       String name, Graph graph, List<Origin> origins, CellTree.Sizes sizes, Blueprints layout) {
     int partitions = 2 * layout.blueprint.tiers();
-    return load(loader(name, partitions).layingOut(layout.blueprint), name, graph, origins, sizes, true);
+    return load(
+        loader(name, partitions).layingOut(layout.blueprint), name, graph, origins, sizes, true);
   }
 
   private static Loader loader(String name, int partitions) {
@@ -82,19 +83,23 @@ class TieredIndexTest {
   }
 
   private static Space load(
-      Loader loader, String name, Graph graph, List<Origin> origins, CellTree.Sizes sizes, boolean tiers) {
+      Loader loader,
+      String name,
+      Graph graph,
+      List<Origin> origins,
+      CellTree.Sizes sizes,
+      boolean tiers) {
     var parts = StoredParts.of(graph, 16, Columns.TEMPORARY);
-    loader
-        .load(
-            new Loader.Job(
-                parts,
-                origins,
-                true,
-                Leftovers.IGNORED,
-                Share.ALL,
-                Columns.TEMPORARY,
-                Optional.of(tiers)),
-            sizes);
+    loader.load(
+        new Loader.Job(
+            parts,
+            origins,
+            true,
+            Leftovers.IGNORED,
+            Share.ALL,
+            Columns.TEMPORARY,
+            Optional.of(tiers)),
+        sizes);
     return MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
   }
 
@@ -111,7 +116,9 @@ class TieredIndexTest {
     space.write(
         tuples.stream()
             .map(it ->
-                hasDoors && it instanceof Change one ? Delivery.of(List.of(one), blueprint.doors()).getFirst() : it)
+                hasDoors && it instanceof Change one
+                    ? Delivery.of(List.of(one), blueprint.doors()).getFirst()
+                    : it)
             .toList());
   }
 
@@ -125,7 +132,12 @@ class TieredIndexTest {
     for (int seed = 0; seed < 12; seed++) {
       var trial = new Trial(seed);
       Space space =
-          load("trial" + seed, trial.graph, List.copyOf(trial.origins.values()), trial.sizes, layout);
+          load(
+              "trial" + seed,
+              trial.graph,
+              List.copyOf(trial.origins.values()),
+              trial.sizes,
+              layout);
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
         for (int round = 0; round < 8; round++) {
           change(trial, space, mirror);
@@ -138,7 +150,8 @@ class TieredIndexTest {
 
   @ParameterizedTest
   @CsvSource({"4, PAIRED", "2, TALL_PAIRED", "4, THREE_DOORS", "2, TALL"})
-  void aReleaseCarriesTrafficFromAnyTierToAnyOtherAndThenLetsRunsOverlapAgain(int leaf, Blueprints layout) {
+  void aReleaseCarriesTrafficFromAnyTierToAnyOtherAndThenLetsRunsOverlapAgain(
+      int leaf, Blueprints layout) {
     var edges = new EdgeList(2000);
     for (int v = 1; v < 1000; v++) {
       edges.addBothWays(v - 1, v, 1);
@@ -205,7 +218,9 @@ class TieredIndexTest {
       // 0.3.0 added the tiers before it built.
       space.write(new Steer(new Steer.Dealt(false)));
       space.freshVersion();
-      node.client().deploy("short" + seed, ProgramMaker.of(Blueprint.IN_PLACE).getClass(), Deployment.DEFAULT);
+      node.client()
+          .deploy(
+              "short" + seed, ProgramMaker.of(Blueprint.IN_PLACE).getClass(), Deployment.DEFAULT);
       space.write(new Steer(new Steer.Begin(1, 7, 1000)));
       space.write(new Steer(new Steer.Abandon(1)));
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import meridian.index.ProgramMaker;
-import meridian.rules.Blueprint;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -19,10 +17,12 @@ import java.util.stream.LongStream;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.TrafficRow;
+import meridian.index.ProgramMaker;
 import meridian.index.RoadIndex;
 import meridian.index.release.Leftovers.Left;
 import meridian.index.release.Leftovers.Reason;
 import meridian.index.release.Release;
+import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Clique;
@@ -243,7 +243,10 @@ class FailuresAtASwitchTest {
     rig.node.client().deploy(FeedRig.SPACE, JammedDoors.class, Deployment.DEFAULT);
     traffic.run();
     assertThat(space.freshVersion().parked()).isPositive();
-    rig.node.client().deploy(FeedRig.SPACE, ProgramMaker.of(JammedDoors.blueprint()).getClass(), Deployment.DEFAULT);
+    rig.node
+        .client()
+        .deploy(
+            FeedRig.SPACE, ProgramMaker.of(JammedDoors.blueprint()).getClass(), Deployment.DEFAULT);
   }
 
   private String onlyParkedTask() {

@@ -2,7 +2,6 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.rules.Blueprints;
 import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.util.List;
@@ -17,6 +16,7 @@ import meridian.index.build.CellTree;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.Leftovers;
+import meridian.rules.Blueprints;
 import meridian.rules.Change;
 import meridian.rules.Consignment;
 import meridian.rules.Edit;
@@ -100,8 +100,8 @@ class FeedPlacesTest {
     "PAIRED_WITH_DOORS, 16, PAIRED_WITH_DOORS",
     "THREE_DOORS, 16, THREE_DOORS"
   })
-  void requestsApplyOnceAndInTurnThroughARelease(Blueprints before, int partitions, Blueprints after)
-      throws Exception {
+  void requestsApplyOnceAndInTurnThroughARelease(
+      Blueprints before, int partitions, Blueprints after) throws Exception {
     rig.blueprint = Optional.of(before.blueprint);
     serve(partitions, before != Blueprints.WITHOUT_TIERS);
     int[] weight = {10};

@@ -2,8 +2,6 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import meridian.rules.Blueprint;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
@@ -13,9 +11,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import meridian.index.MeridianSpace;
 import meridian.index.load.Loader;
+import meridian.rules.Blueprint;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -239,7 +239,10 @@ class FeedsFixtureTest {
       var change =
           (Change)
               Release.read(mirror, it -> RoadIndex.of(it).traffic(closure).tuples()).getFirst();
-      space.write(new Delivery(Delivery.doorOf(change.cell(), MeridianSpace.blueprint(space.spec()).doors()), List.of(change)));
+      space.write(
+          new Delivery(
+              Delivery.doorOf(change.cell(), MeridianSpace.blueprint(space.spec()).doors()),
+              List.of(change)));
       for (long tail : Release.read(mirror, it -> RoadIndex.of(it).segment(from, to)).tails()) {
         space.write(new Turnarounds.DeadEnd(tail, false));
       }

@@ -3,12 +3,9 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import blackboard.client.Deployment;
-import meridian.rules.HalfShut;
 import blackboard.client.Backup;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Deployment;
 import blackboard.client.Mirror;
 import blackboard.client.Restore;
 import blackboard.client.Space;
@@ -36,10 +33,13 @@ import meridian.index.release.Release;
 import meridian.index.traffic.Segment;
 import meridian.osm.GridTown;
 import meridian.osm.OpenStreetMap;
+import meridian.rules.HalfShut;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a feed writes at a node, and not through a service. Every tier has cells here. */
 @Timeout(180)
@@ -94,7 +94,12 @@ class HandmadeTuplesTest {
           Release.read(
               mirror,
               view -> {
-                var handmade = new Handmade(RoadIndex.of(view), ids, MeridianSpace.blueprint(space.spec()).doors(), random.split());
+                var handmade =
+                    new Handmade(
+                        RoadIndex.of(view),
+                        ids,
+                        MeridianSpace.blueprint(space.spec()).doors(),
+                        random.split());
                 Segment road = RoadIndex.of(view).segment(1, 2);
                 return Stream.of(
                         handmade.draw(), handmade.stampedAndReset(road.tails()[0], road.heads()[0]))

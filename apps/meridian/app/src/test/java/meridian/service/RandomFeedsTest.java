@@ -2,7 +2,6 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.rules.Blueprints;
 import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import meridian.index.load.Loader;
 import meridian.index.release.Leftovers;
 import meridian.index.release.ServedGraph;
 import meridian.rules.Annotations;
+import meridian.rules.Blueprints;
 import meridian.rules.Catalog;
 import meridian.rules.Expiry;
 import meridian.rules.Incident;

@@ -6,11 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * How one space is laid out: all that differs between Meridian's programs (journal/a-layout-for-each-graph.md).
+ * How one space is laid out: all that differs between Meridian's programs
+ * (journal/a-layout-for-each-graph.md).
  *
  * <p>A new space has a tier for its {@linkplain DoorRules doors}, one for whole subtrees, and then
- * one for each level above those. The last tier takes all further levels, in stages. Spaces of 0.6.0
- * and before, and those that gain tiers in place, have <i>paired</i> tiers, of two levels each.
+ * one for each level above those. The last tier takes all further levels, in stages. Spaces of
+ * 0.6.0 and before, and those that gain tiers in place, have <i>paired</i> tiers, of two levels
+ * each.
  *
  * @param shares of the partitions, for each tier. They add up to a power of two, so that no tier
  *     ends within a place

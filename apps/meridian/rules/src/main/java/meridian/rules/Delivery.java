@@ -16,7 +16,10 @@ import java.util.TreeMap;
 public record Delivery(long door, List<Change> changes) implements OpenToWriters.Partly {
   public static final int KEY_END = 16;
 
-  /** Of the twelve before paired tiers. Lower keys may lie on the coordinator's partition, which has enough to do. */
+  /**
+   * Of the twelve before paired tiers. Lower keys may lie on the coordinator's partition, which has
+   * enough to do.
+   */
   private static final int FIRST_DOOR = 4;
 
   /** About those of one partition among 256, which so hears from few doors. */
@@ -44,6 +47,7 @@ public record Delivery(long door, List<Change> changes) implements OpenToWriters
   @Override
   public boolean isOpenToWriters() {
     int doors = (int) (door / KEY_END);
-    return changes.stream().allMatch(it -> doorOf(it.cell(), doors) == door && it.isOpenToWriters());
+    return changes.stream()
+        .allMatch(it -> doorOf(it.cell(), doors) == door && it.isOpenToWriters());
   }
 }

@@ -24,7 +24,8 @@ public final class DoorRules {
           .bag(Delivery.class, rules.ranged(doors + 1), it -> it.door() - doors * Delivery.KEY_END)
           .inOrder();
     }
-    // Doors take only the start of a range that runs through all tiers, or through a wide first one.
+    // Doors take only the start of a range that runs through all tiers, or through a wide first
+    // one.
     long widening = !blueprint.isMadeInTiers() ? 32 : blueprint.isTall() ? 4 : 1;
     return rules
         .bag(Delivery.class, rules.ranged(widening * Delivery.KEY_END), Delivery::door)

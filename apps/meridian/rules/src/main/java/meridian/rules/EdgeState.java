@@ -1,9 +1,9 @@
 package meridian.rules;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that traffic has made of one edge. The list of traffic, a release's hand-over and its
@@ -47,7 +47,10 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
     List<EdgeState> all = touched(shape, weights);
     if (notes != null) {
       var listed = new BitSet();
-      all.stream().mapToInt(it -> shape.slot(it.from, it.to)).filter(it -> it >= 0).forEach(listed::set);
+      all.stream()
+          .mapToInt(it -> shape.slot(it.from, it.to))
+          .filter(it -> it >= 0)
+          .forEach(listed::set);
       shape.forEachEdge((slot, from, to) -> {
         if (!listed.get(slot) && notes.stamp(slot).observedMillis() != 0) {
           int loaded = shape.loaded(from, to);

@@ -41,7 +41,9 @@ final class FeedRules {
   /** For a space that was made without doors, and may have gained them. */
   static Way byMap(Bag<Long, Change> changes, Bag<Long, Delivery> deliveries) {
     return (map, sent, out) ->
-        (map < Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? direct(changes) : throughDoors(deliveries, Blueprint.PAIRED))
+        (map < Catalog.FIRST_MAP_BEHIND_NEW_DOORS
+                ? direct(changes)
+                : throughDoors(deliveries, Blueprint.PAIRED))
             .send(map, sent, out);
   }
 

@@ -61,7 +61,8 @@ final class Cutting {
   void enter(Phase phase, Optional<Schema> schema) {
     boolean isFreeRunning = schema.isPresent() && !schema.get().inRuns();
     boolean isUnderWay = isFreeRunning ? phase.closed() < phase.version() - 1 : phase.isAdmitted();
-    long present = isUnderWay && !isLast(schema.isPresent() && !isFreeRunning) ? phase.cut() : Signal.NO_CUT;
+    long present =
+        isUnderWay && !isLast(schema.isPresent() && !isFreeRunning) ? phase.cut() : Signal.NO_CUT;
     if (present != cut) {
       hear(cut);
       cut = present;
@@ -88,7 +89,8 @@ final class Cutting {
    */
   private boolean isLast(boolean worksInRuns) {
     int cutters = context.joint ? context.partitions : context.table.size(context.tier);
-    return cutters == 1 || (cutters == 2 && worksInRuns && context.tier == 0 && context.partition == 1);
+    return cutters == 1
+        || (cutters == 2 && worksInRuns && context.tier == 0 && context.partition == 1);
   }
 
   /** Notes the newest cut that has passed, and returns whether that is news. */

@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.WritePlan;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
@@ -18,6 +17,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
+import blackboard.wire.space.WritePlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package meridian.index.build;
 
-import meridian.rules.Blueprint;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +17,7 @@ import meridian.cut.Strip;
 import meridian.cut.VertexSet;
 import meridian.graph.Pace;
 import meridian.index.build.Builder.Finished;
+import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
 import meridian.rules.Names;
 
@@ -161,7 +161,8 @@ public final class Assembly {
     int[] natives = IntStream.concat(IntStream.of(hubs), IntStream.of(cuts.natives())).toArray();
     Excerpt excerpt = Excerpt.of(overview, VertexSet.of(overview.parts(), natives), rim);
     var cell =
-        new CellTree(dealer.rootOf(plot, parent), IntStream.range(0, natives.length).toArray(), List.of());
+        new CellTree(
+            dealer.rootOf(plot, parent), IntStream.range(0, natives.length).toArray(), List.of());
     var builder =
         new Builder(excerpt, cell, register, plan.sizes().widestTopBoundary(plan.vertexCount()));
     Rim wider = excerpt.addedTo(rim);

@@ -1,6 +1,5 @@
 package meridian.index.build;
 
-import meridian.rules.Blueprint;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import meridian.index.MeridianSpace;
+import meridian.rules.Blueprint;
 import meridian.rules.Names;
 
 /**
@@ -19,8 +19,9 @@ import meridian.rules.Names;
  * <p>A partition's cells are scattered over all its places, so that more partitions share them too.
  *
  * <p>Where each of many partitions would get only a few subtrees, one busy town would outweigh all
- * else that its partition has. Then a space whose tiers are paired, or that has none, raises every cell but the leaves a level, which makes the
- * subtrees an eighth as large and a run one stage longer.
+ * else that its partition has. Then a space whose tiers are paired, or that has none, raises every
+ * cell but the leaves a level, which makes the subtrees an eighth as large and a run one stage
+ * longer.
  */
 final class Dealer {
   private static final long BYTES_PER_VERTEX = 150;

@@ -123,7 +123,9 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
       further += sizeOfTier[tier] - 1;
       int most = WHOLE - (tiers - 1 - tier);
       int end =
-          tier == tiers - 1 ? WHOLE : Math.clamp(Math.ceilDiv(further * WHOLE, rest), given + 1, most);
+          tier == tiers - 1
+              ? WHOLE
+              : Math.clamp(Math.ceilDiv(further * WHOLE, rest), given + 1, most);
       shares.add(end - given);
       given = end;
     }

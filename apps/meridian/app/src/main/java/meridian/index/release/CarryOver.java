@@ -97,7 +97,10 @@ public final class CarryOver {
         from.space.scan(Match.of(FeedEnd.class)).map(it -> raise(it.feed(), it.offset())).toList());
     if (MeridianSpace.has(from.space, FeedMark.class)) {
       to.space.write(
-          from.space.scan(Match.of(FeedMark.class)).map(it -> raise(it.feed(), it.offset())).toList());
+          from.space
+              .scan(Match.of(FeedMark.class))
+              .map(it -> raise(it.feed(), it.offset()))
+              .toList());
     }
     from.requireSound();
     to.requireSound();

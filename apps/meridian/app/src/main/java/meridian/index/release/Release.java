@@ -160,7 +160,9 @@ public final class Release {
       }
       var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
       long wanted = numbers.map(settings.leastMap());
-      int end = numbers.firstCell(plan.cellCount(), MeridianSpace.keptMaps(space, before.served())) + plan.cellCount();
+      int end =
+          numbers.firstCell(plan.cellCount(), MeridianSpace.keptMaps(space, before.served()))
+              + plan.cellCount();
       settings.deployRules();
       read(mirror, DataLoss::missingStart).forEach(space::write);
       if (settings.mayOverlap(space, before.served())) {

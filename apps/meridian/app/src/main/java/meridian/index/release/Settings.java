@@ -1,6 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.Blueprint;
 import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -12,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
+import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
 import meridian.rules.Names;
 import meridian.rules.Roster;

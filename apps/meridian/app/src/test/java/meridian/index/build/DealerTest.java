@@ -2,10 +2,6 @@ package meridian.index.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.index.load.Architect;
-import meridian.index.ProgramMaker;
-import meridian.rules.Blueprints;
-import meridian.rules.Blueprint;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
@@ -14,6 +10,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.index.ProgramMaker;
+import meridian.index.load.Architect;
+import meridian.rules.Blueprint;
+import meridian.rules.Blueprints;
 import meridian.rules.Delivery;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
@@ -60,7 +60,11 @@ class DealerTest {
   void cellsOfHighNumbersKeepToTiersThatWereAddedInPlace(int partitions) {
     cellCount = Names.MAX_CELLS - 5000;
     Schema before = Schema.of(new Meridian(), null);
-    checkTiers(Blueprint.IN_PLACE, Schema.of(ProgramMaker.of(Blueprint.IN_PLACE), before.layout()), partitions, partitions);
+    checkTiers(
+        Blueprint.IN_PLACE,
+        Schema.of(ProgramMaker.of(Blueprint.IN_PLACE), before.layout()),
+        partitions,
+        partitions);
   }
 
   @ParameterizedTest
@@ -97,8 +101,9 @@ class DealerTest {
     var dealer = new Dealer(blueprint, 256, vertices, CellTree.Sizes.USUAL);
     assertThat(
             IntStream.range(0, cells)
-                .mapToLong(
-                    i -> dealer.rootOf(new Plot(vertices / cells * i, vertices / cells, i, 1), Names.NO_CELL))
+                .mapToLong(i ->
+                    dealer.rootOf(
+                        new Plot(vertices / cells * i, vertices / cells, i, 1), Names.NO_CELL))
                 .mapToObj(cell -> schema.type(Shape.class).partitionOf(Names.key(cell), 256)))
         .doesNotHaveDuplicates();
   }
@@ -108,7 +113,9 @@ class DealerTest {
     var deliveries = schemaOf(Blueprints.TALL_PAIRED_WITH_DOORS.blueprint).type(Delivery.class);
     assertThat(
             IntStream.range(0, 1 << Names.PLACE_BITS)
-                .map(place -> deliveries.partitionOf(Delivery.doorOf(Names.placed(0, place), Blueprint.PAIRED), 256)))
+                .map(place ->
+                    deliveries.partitionOf(
+                        Delivery.doorOf(Names.placed(0, place), Blueprint.PAIRED), 256)))
         .containsOnly(1, 2, 3);
   }
 
@@ -126,7 +133,8 @@ class DealerTest {
     int vertices = tree.vertexCount();
     // A tree without leaves stands for part of a graph that is too large to be raised.
     boolean whole = cells(tree).anyMatch(cell -> Names.level(cell.cell()) == 0);
-    return new Dealer(blueprint, partitions, whole ? vertices : Integer.MAX_VALUE, CellTree.Sizes.USUAL)
+    return new Dealer(
+            blueprint, partitions, whole ? vertices : Integer.MAX_VALUE, CellTree.Sizes.USUAL)
         .deal(tree, new Plot(0, vertices, 0, cellCount), Names.NO_CELL);
   }
 
