@@ -25,9 +25,7 @@ public record Delivery(long door, List<Change> changes) implements OpenToWriters
   /** About those of one partition among 256, which so hears from few doors. */
   private static final int PLACES_TOGETHER = 16;
 
-  /**
-   * @param doors as in the space's {@link Blueprint}
-   */
+  /** The count of doors is as in the space's {@link Blueprint}. */
   public static int doorOf(long cell, int doors) {
     int turn = Names.place(cell) / PLACES_TOGETHER;
     return doors == Blueprint.PAIRED
