@@ -157,7 +157,7 @@ class TieredIndexTest {
       edges.addBothWays(v - 1, v, 1);
     }
     Graph road = edges.toGraph(1000);
-    String name = "released" + layout.ordinal();
+    String name = "released" + layout.blueprint.tiers();
     Space space = load(name, road, List.of(), new CellTree.Sizes(leaf, 2, 800), layout);
     assertThat(MeridianSpace.blueprint(space.spec())).isEqualTo(layout.blueprint);
     try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
