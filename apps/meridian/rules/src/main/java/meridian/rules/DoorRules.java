@@ -21,7 +21,10 @@ public final class DoorRules {
     if (!blueprint.isPaired()) {
       // The first key is the coordinator's, which has enough to do.
       return rules
-          .bag(Delivery.class, rules.ranged(doors + 1), it -> it.door() - (long) doors * Delivery.KEY_END)
+          .bag(
+              Delivery.class,
+              rules.ranged(doors + 1),
+              it -> it.door() - (long) doors * Delivery.KEY_END)
           .inOrder();
     }
     // Doors take only the start of a range that runs through all tiers, or through a wide first
