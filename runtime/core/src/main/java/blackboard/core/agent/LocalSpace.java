@@ -36,6 +36,8 @@ final class LocalSpace implements Surroundings {
   /** After so many, the wait stays as it is, and only a space that has no program tries on. */
   private static final int MOST_RETRIES = 4;
 
+  final FirstLeads firstLeads = new FirstLeads();
+
   private final NodeConfig config;
   private final NodeParts parts;
   private final Jars jars;
