@@ -52,6 +52,7 @@ class SampleBytesTest {
           "Bag.leasedInOrder(",
           "Bag.neverDiscard(",
           "Bag.refuseWrites(",
+          "Vectors.minPlusEliminate(",
           "Out.mayEmit(",
           "Out.retried(",
           "Bag.index(",

@@ -87,6 +87,17 @@ public final class Vectors {
   }
 
   /**
+   * Gaussian elimination with min and plus, in a square matrix of numbers that are not negative,
+   * stored row after row. For each k below {@code pivots} in turn, it lowers element (i, j) to
+   * (i, k) + (k, j), for all i and j above k. {@link Integer#MAX_VALUE} serves as infinity.
+   */
+  public static void minPlusEliminate(int[] matrix, int size, int pivots) {
+    Objects.checkFromToIndex(0, pivots, size);
+    Objects.checkFromToIndex(0, (long) size * size, matrix.length);
+    new Pivots(matrix, size).eliminate(pivots, IN_REGISTERS);
+  }
+
+  /**
    * Adds each {@code factors[k] * rows[starts[k] + j]} to {@code into[at + j]}, in the order of k:
    * the step of a matrix product. Every product and every sum is rounded by itself.
    */

@@ -53,5 +53,15 @@ class KernelGarbageTest {
       bytes += threads.getCurrentThreadAllocatedBytes();
     }
     assertThat(bytes).isLessThan(CALLS);
+
+    var pivots = new Pivots(ints, 31);
+    for (int round = 0; round < 2; round++) {
+      bytes = -threads.getCurrentThreadAllocatedBytes();
+      for (int i = 0; i < CALLS; i++) {
+        pivots.eliminate(6, true);
+      }
+      bytes += threads.getCurrentThreadAllocatedBytes();
+    }
+    assertThat(bytes).isLessThan(CALLS);
   }
 }

@@ -45,6 +45,10 @@ class VectorsTest {
       int most = round % 100 == 0 ? 500 : 70;
       checkMatrices(random, random.nextInt(12), random.nextInt(most), random.nextInt(most));
     }
+    for (int round = 0; round < 1500; round++) {
+      int size = random.nextInt(70);
+      checkElimination(random, size, random.nextInt(size + 1));
+    }
     checkMatrices(random, 32, 32, 200);
     checkMatrices(random, 8, 64, 3);
     checkMatrices(random, 9, 300, 400);
@@ -58,6 +62,8 @@ class VectorsTest {
     int[] at = {0, 9};
     assertThatThrownBy(() -> Vectors.minPlusMatrices(ones, at, 2, 10, new int[40], at, at, 2))
         .hasMessageContaining("overlaps");
+    assertThatThrownBy(() -> Vectors.minPlusEliminate(ones, 11, 1))
+        .isInstanceOf(IndexOutOfBoundsException.class);
     assertThat(ones).containsOnly(1);
   }
 
@@ -92,6 +98,24 @@ class VectorsTest {
     }
     Vectors.minPlusMatrices(into, ats, height, width, rows, lefts, rights, terms);
     assertThat(into).isEqualTo(expected);
+  }
+
+  private static void checkElimination(Random random, int size, int pivots) {
+    int sparseness = random.nextInt(1, 20);
+    int shift = random.nextInt(3);
+    int[] matrix = random.ints(size * size + 20L).map(it -> time(it) >> shift).toArray();
+    Arrays.setAll(matrix, i -> random.nextInt(sparseness) == 0 ? matrix[i] : Integer.MAX_VALUE);
+    int[] expected = matrix.clone();
+    for (int k = 0; k < pivots; k++) {
+      for (int i = k + 1; i < size; i++) {
+        for (int j = k + 1; j < size; j++) {
+          long sum = (long) expected[i * size + k] + expected[k * size + j];
+          expected[i * size + j] = (int) Math.min(expected[i * size + j], sum);
+        }
+      }
+    }
+    Vectors.minPlusEliminate(matrix, size, pivots);
+    assertThat(Arrays.mismatch(matrix, expected)).isEqualTo(-1);
   }
 
   private static void checkTwoRows(Random random, int count) {

@@ -63,6 +63,9 @@ public enum FormatChange {
   TIERS_AHEAD(7),
   /** A write to the home of its idempotency key takes that key itself. */
   WRITES_WITH_KEYS(7),
+
+  /** A task may eliminate in a whole matrix with one call. */
+  ELIMINATION_KERNEL(7),
   ;
 
   private final int level;

@@ -46,9 +46,19 @@ final class Elimination {
     }
   }
 
-  void run() {
+  boolean hasStaleFrom(int first) {
+    for (int row = first; row < stale.length; row++) {
+      if (stale[row]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Does some rows. Those before them must be done. */
+  void run(int first, int limit) {
     int size = stale.length;
-    for (int row = 0; row < shape.own(); row++) {
+    for (int row = first; row < Math.min(limit, shape.own()); row++) {
       if (stale[row]) {
         for (int j = arcs.headAt()[row], end = j + arcs.count(row); j < end; j++) {
           outward[arcs.heads()[j]] = Times.NEVER;
@@ -58,7 +68,7 @@ final class Elimination {
         storeArcs(row);
       }
     }
-    for (int row = shape.own(); row < shape.real(); row++) {
+    for (int row = shape.own(); row < Math.min(limit, shape.real()); row++) {
       if (stale[row]) {
         Arrays.fill(outward, row, size, Times.NEVER);
         Arrays.fill(inward, row, size, Times.NEVER);

@@ -12,6 +12,12 @@ record Marks(long[] bits) {
     bits[index >> 6] |= 1L << index;
   }
 
+  void add(long[] more) {
+    for (int i = 0; i < bits.length; i++) {
+      bits[i] |= more[i];
+    }
+  }
+
   int count() {
     int count = 0;
     for (long word : bits) {

@@ -8,11 +8,14 @@ import java.util.function.IntFunction;
  * longer than the shape says.
  */
 final class Worksheet {
+  /** So many of a leaf's vertices go to a {@link Square}, or else its boundary alone. */
+  private static final int LEAF_SQUARE = 48;
+
   final Shape shape;
   final int[] edges;
-  Marks changedUp;
-  Marks changedDown;
-  Marks changedEntries;
+  final Marks changedUp;
+  final Marks changedDown;
+  final Marks changedEntries;
   Times up;
   Times down;
   Times clique;
@@ -40,15 +43,29 @@ final class Worksheet {
 
   /** Brings the times up to date. A row is stale if one of its edges or children's entries is. */
   void eliminate(boolean[] stale, Room room) {
-    if (!(isNarrow() && eliminatesWhole(stale, room))) {
-      new Elimination(this, stale).run();
+    if (shape.children().cells().length == 0) {
+      eliminateLeaf(stale, room);
+    } else if (!(isNarrow() && Dense.suits(shape, stale) && eliminatesWhole(room))) {
+      new Elimination(this, stale).run(0, stale.length);
     }
   }
 
-  private boolean eliminatesWhole(boolean[] stale, Room room) {
-    return Triangles.suits(shape)
-        ? new Triangles(this, room).run()
-        : Dense.suits(shape, stale) && new Dense(this, room).run();
+  private boolean eliminatesWhole(Room room) {
+    return Square.suits(shape) ? new Square(this, room, 0).run() : new Dense(this, room).run();
+  }
+
+  /**
+   * Most of a leaf's vertices have three or four arcs, and a change reaches few of those. It reaches
+   * most of the last ones, which have three quarters of the triangles.
+   */
+  private void eliminateLeaf(boolean[] stale, Room room) {
+    int sparse = Math.clamp(stale.length - LEAF_SQUARE, 0, shape.own());
+    var rows = new Elimination(this, stale);
+    rows.run(0, sparse);
+    if (rows.hasStaleFrom(sparse)
+        && !(isNarrow() && Square.suits(shape) && new Square(this, room, sparse).run())) {
+      rows.run(sparse, stale.length);
+    }
   }
 
   /**
@@ -61,9 +78,9 @@ final class Worksheet {
       return false;
     }
     narrow(newClique, shape.cliqueSize(), never);
-    changedUp = replace(up, newUp, arcs);
-    changedDown = replace(down, newDown, arcs);
-    changedEntries = replace(clique, newClique, shape.cliqueSize());
+    replace(up, newUp, arcs, changedUp);
+    replace(down, newDown, arcs, changedDown);
+    replace(clique, newClique, shape.cliqueSize(), changedEntries);
     return true;
   }
 
@@ -78,10 +95,9 @@ final class Worksheet {
     return longest;
   }
 
-  private static Marks replace(Times old, int[] times, int count) {
-    var changed = new Marks(Vectors.differences(old.narrow(), times, count));
+  private static void replace(Times old, int[] times, int count, Marks changed) {
+    changed.add(Vectors.differences(old.narrow(), times, count));
     System.arraycopy(times, 0, old.narrow(), 0, count);
-    return changed;
   }
 
   /** A child's clique, which is read only if it is needed. */

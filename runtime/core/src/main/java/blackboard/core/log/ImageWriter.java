@@ -15,6 +15,9 @@ final class ImageWriter {
 
   private static final long MAX_AT_ONCE_BYTES = 64 << 20;
 
+  /** Of the full rate. At this a light load keeps its log short. */
+  private static final double LEAST_SHARE = 1.0 / 32;
+
   /** Past this, the log grows faster than checkpoints at any set rate let it be trimmed. */
   private static final double UNLIMITED_URGENCY = 1.5;
 
@@ -46,7 +49,16 @@ final class ImageWriter {
     return Math.max(sizeBytes, MIN_COST_BYTES);
   }
 
-  /** Sets the share of the full rate that is wanted. Well above 1, there is no limit. */
+  /**
+   * The share is small until the log is well on its way to its budget. A checkpoint costs the same
+   * whenever it is written, so each should free much log (journal/rarer-checkpoints.md).
+   */
+  private static double shareOfRate(double urgency) {
+    double squared = urgency * urgency;
+    return Math.clamp(squared * squared * urgency, LEAST_SHARE, 1);
+  }
+
+  /** Sets how much of its budget the log has used. Well above 1, there is no limit to the rate. */
   void pace(double newUrgency) {
     urgency = newUrgency;
   }
@@ -135,7 +147,7 @@ final class ImageWriter {
         return;
       }
       long now = loop.nanos();
-      double rate = bytesPerSecond * Math.min(urgency, 1);
+      double rate = bytesPerSecond * shareOfRate(urgency);
       long costNanos = urgency > UNLIMITED_URGENCY ? 0 : (long) (stepBytes * 1e9 / rate);
       // The piece's own time counts towards its share.
       nextWriteNanos = now + Math.max(nextWriteNanos - now + costNanos, 0);

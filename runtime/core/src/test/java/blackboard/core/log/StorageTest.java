@@ -1,5 +1,7 @@
 package blackboard.core.log;
 
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -253,6 +255,33 @@ class StorageTest {
         assertThat(keptEntryBytes).isGreaterThan(stateBytes / 4);
       }
     }
+  }
+
+  /** The log grows at about a quarter of the checkpoints' full rate, as under the main job. */
+  @Test
+  void checkpointsWriteLessThanAHeavyLogDoes() {
+    byte[][] state = new byte[10][10_000];
+    List<GroupLog> groups =
+        IntStream.range(0, 8).mapToObj(i -> sureGroup(new Group(1, i), 1)).toList();
+    int stateBytes = groups.size() * 100_000;
+    long[] checkpointBytes = {0};
+    Consumer<GroupLog> checkpoint =
+        log ->
+            log.writeCheckpoint(
+                log.lastIndex(), 1, META, Rig.image(state), _ -> checkpointBytes[0] += 100_000);
+    groups.forEach(checkpoint);
+    long logBytes = 0;
+    long mostBytes = 0;
+    for (int step = 0; step < 6000; step++) {
+      groups.get(step % groups.size()).append(new Entry(1, 0, new byte[1250]));
+      logBytes += 1250;
+      rig.pass(5);
+      rig.storage.dueForCheckpoint().forEach(checkpoint);
+      mostBytes = Math.max(mostBytes, disk.usedBytes());
+    }
+    System.out.println("RATIO " + (checkpointBytes[0] - stateBytes) + " " + logBytes + " " + mostBytes);
+    assertThat(checkpointBytes[0] - stateBytes).isLessThan(logBytes * 8 / 10);
+    assertThat(mostBytes).isLessThan(3L * stateBytes);
   }
 
   @Test
