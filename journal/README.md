@@ -212,6 +212,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The path of an acknowledgement](the-path-of-an-acknowledgement.md)
 - [A service on 32 cores](a-service-on-32-cores.md)
 - [The cost of an update](the-cost-of-an-update.md)
+- [Repairs in a square](repairs-in-a-square.md)
+- [Rarer checkpoints, and the second sync](rarer-checkpoints.md)
 - [The service's tail and cost](the-services-tail-and-cost.md)
 - [The cost of a position](the-cost-of-a-position.md)
 - [Tables by cell](tables-by-cell.md)

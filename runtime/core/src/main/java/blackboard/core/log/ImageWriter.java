@@ -18,6 +18,8 @@ final class ImageWriter {
   /** Of the full rate. At this a light load keeps its log short. */
   private static final double LEAST_SHARE = 1.0 / 32;
 
+  private static final int STEEPNESS = 8;
+
   /** Past this, the log grows faster than checkpoints at any set rate let it be trimmed. */
   private static final double UNLIMITED_URGENCY = 1.5;
 
@@ -54,8 +56,7 @@ final class ImageWriter {
    * whenever it is written, so each should free much log (journal/rarer-checkpoints.md).
    */
   private static double shareOfRate(double urgency) {
-    double squared = urgency * urgency;
-    return Math.clamp(squared * squared * urgency, LEAST_SHARE, 1);
+    return Math.clamp(StrictMath.pow(urgency, STEEPNESS), LEAST_SHARE, 1);
   }
 
   /** Sets how much of its budget the log has used. Well above 1, there is no limit to the rate. */

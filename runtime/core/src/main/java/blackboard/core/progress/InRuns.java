@@ -105,9 +105,10 @@ final class InRuns implements SpaceProtocol {
     boolean isWanted = isWanted(standing, reports);
     boolean mayCut = ready && !next.first().isAdmitted() && isWanted;
     if (ready && !next.first().isAdmitted() && next.first().closed() == next.last().closed()) {
-      pace.betweenRuns(isWanted, nowMillis);
+      pace.betweenRuns(isWanted);
     }
     spacing.note(standing, next, nowMillis);
+    pace.noteEnded(next.last().closed(), nowMillis);
     if (!mayCut) {
       return next;
     }
@@ -183,7 +184,7 @@ final class InRuns implements SpaceProtocol {
     }
     CoordinatorState next = standing.with(0, standing.first().atStage(0));
     spacing.note(standing, next, nowMillis);
-    pace.runBegins(nowMillis);
+    pace.runBegins(standing.first().nextRun(), nowMillis);
     return next;
   }
 

@@ -281,7 +281,7 @@ class StorageTest {
     }
     System.out.println("RATIO " + (checkpointBytes[0] - stateBytes) + " " + logBytes + " " + mostBytes);
     assertThat(checkpointBytes[0] - stateBytes).isLessThan(logBytes * 8 / 10);
-    assertThat(mostBytes).isLessThan(3L * stateBytes);
+    assertThat(mostBytes).isLessThan(4L * stateBytes);
   }
 
   @Test
