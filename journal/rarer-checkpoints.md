@@ -18,7 +18,7 @@ In `StorageTest`, with a log that grows at a quarter of the checkpoints' full ra
 |---|--:|--:|
 | 1, as before | 1.61 | 2.5 |
 | 5 | 0.79 | 3.3 |
-| 8 | RATIO8 |
+| 8 | 0.71 | 3.4 |
 
 There all groups are small enough to write at once, which holds up to one state more than a real node does.
 

@@ -279,7 +279,6 @@ class StorageTest {
       rig.storage.dueForCheckpoint().forEach(checkpoint);
       mostBytes = Math.max(mostBytes, disk.usedBytes());
     }
-    System.out.println("RATIO " + (checkpointBytes[0] - stateBytes) + " " + logBytes + " " + mostBytes);
     assertThat(checkpointBytes[0] - stateBytes).isLessThan(logBytes * 8 / 10);
     assertThat(mostBytes).isLessThan(4L * stateBytes);
   }
