@@ -103,7 +103,7 @@ class VectorsTest {
   private static void checkElimination(Random random, int size, int pivots) {
     int sparseness = random.nextInt(1, 20);
     int shift = random.nextInt(3);
-    int[] matrix = random.ints(size * size + 20L).map(it -> time(it) >> shift).toArray();
+    int[] matrix = random.ints((long) size * size + 20).map(it -> time(it) >> shift).toArray();
     Arrays.setAll(matrix, i -> random.nextInt(sparseness) == 0 ? matrix[i] : Integer.MAX_VALUE);
     int[] expected = matrix.clone();
     for (int k = 0; k < pivots; k++) {
