@@ -1,8 +1,8 @@
 package blackboard.api;
 
-import java.util.stream.IntStream;
 import static jdk.incubator.vector.VectorOperators.UMIN;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -10,8 +10,8 @@ import jdk.incubator.vector.VectorSpecies;
  * The work of {@link Vectors#minPlusEliminate}. Pivots go four at a time, so that each later row is
  * loaded and stored once for four of them.
  *
- * <p>A pivot's row is first extended by what the later pivots of the four reach from it. A later row
- * then needs only its own four elements as they were, and no step waits for another.
+ * <p>A pivot's row is first extended by what the later pivots of the four reach from it. A later
+ * row then needs only its own four elements as they were, and no step waits for another.
  */
 final class Pivots {
   private static final int NEVER = Integer.MAX_VALUE;
@@ -138,7 +138,8 @@ final class Pivots {
                   .lanewise(UMIN, row);
         }
         NO_BITS.or(row).intoArray(matrix, start + column);
-        IntVector.fromArray(INT, NEVER_THEN_NOTHING, LANES - Math.clamp(pivot + 1 - column, 0, LANES))
+        IntVector.fromArray(
+                INT, NEVER_THEN_NOTHING, LANES - Math.clamp(pivot + 1 - column, 0, LANES))
             .or(row)
             .intoArray(of.onward, t * LANES);
       }

@@ -88,8 +88,8 @@ public final class Vectors {
 
   /**
    * Gaussian elimination with min and plus, in a square matrix of numbers that are not negative,
-   * stored row after row. For each k below {@code pivots} in turn, it lowers element (i, j) to
-   * (i, k) + (k, j), for all i and j above k. {@link Integer#MAX_VALUE} serves as infinity.
+   * stored row after row. For each k below {@code pivots} in turn, it lowers element (i, j) to (i,
+   * k) + (k, j), for all i and j above k. {@link Integer#MAX_VALUE} serves as infinity.
    */
   public static void minPlusEliminate(int[] matrix, int size, int pivots) {
     Objects.checkFromToIndex(0, pivots, size);

@@ -55,8 +55,8 @@ final class Worksheet {
   }
 
   /**
-   * Most of a leaf's vertices have three or four arcs, and a change reaches few of those. It reaches
-   * most of the last ones, which have three quarters of the triangles.
+   * Most of a leaf's vertices have three or four arcs, and a change reaches few of those. It
+   * reaches most of the last ones, which have three quarters of the triangles.
    */
   private void eliminateLeaf(boolean[] stale, Room room) {
     int sparse = Math.clamp(stale.length - LEAF_SQUARE, 0, shape.own());

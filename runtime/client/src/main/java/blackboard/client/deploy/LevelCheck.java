@@ -1,9 +1,9 @@
 package blackboard.client.deploy;
 
-import blackboard.api.Vectors;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.api.Tiers;
+import blackboard.api.Vectors;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;
