@@ -103,6 +103,7 @@ paths:
         - { $ref: "#/components/parameters/wait_ms" }
         - { $ref: "#/components/parameters/page_size" }
         - { $ref: "#/components/parameters/page_cursor" }
+        - { $ref: "#/components/parameters/at_goal" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Page" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -125,6 +126,7 @@ paths:
       operationId: count
       summary: Counts the matches.
       parameters:
+        - { $ref: "#/components/parameters/at_goal" }
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
         - { $ref: "#/components/parameters/order_by" }
@@ -284,6 +286,7 @@ paths:
       operationId: await
       summary: Waits until no task can fire; by default for 10 s.
       parameters:
+        - { $ref: "#/components/parameters/at_goal" }
         - { $ref: "#/components/parameters/wait_ms" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Progress" } } } }
@@ -295,6 +298,8 @@ paths:
     post:
       operationId: query
       summary: Runs one of the program's queries on a fresh snapshot.
+      parameters:
+        - { $ref: "#/components/parameters/at_goal" }
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Tuple" } } } }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Answer" } } } }
@@ -451,6 +456,7 @@ components:
     at_row: { name: at_row, in: query, schema: { type: integer, format: int64, default: 0 } }
     wait_ms: { name: wait_ms, in: query, schema: { type: integer, minimum: 0, maximum: 600000 } }
     page_size: { name: page_size, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 10000 } }
+    at_goal: { name: at_goal, in: query, description: The goal in the reply to an earlier try. This one waits only for what that one did., schema: { type: string } }
     page_cursor: { name: page_cursor, in: query, schema: { type: string } }
     max_tuples: { name: max_tuples, in: query, schema: { type: integer, minimum: 1, maximum: 100000 } }
     max_tasks: { name: max_tasks, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 100 } }
@@ -477,6 +483,7 @@ components:
       properties:
         error: { type: string }
         message: { type: string }
+        goal: { type: string }
     Saved:
       type: object
       required: [version]
@@ -529,6 +536,7 @@ components:
         finished: { type: boolean }
         failed_tasks: { type: integer, format: int64 }
         reason: { type: string }
+        goal: { type: string }
     Answer:
       type: object
       required: [answer]

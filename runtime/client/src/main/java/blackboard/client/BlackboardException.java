@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import java.util.Optional;
 import java.time.Duration;
 
 /** A call that did not succeed. Its kind says whether it may have changed anything. */
@@ -60,6 +61,7 @@ public abstract sealed class BlackboardException extends RuntimeException {
   /** The call changed nothing, and never will. */
   public static final class Refused extends BlackboardException {
     private final boolean isLocal;
+    private String goal = "";
 
     public Refused(Reason reason, String message) {
       this(reason, message, false);
@@ -69,6 +71,18 @@ public abstract sealed class BlackboardException extends RuntimeException {
     public Refused(Reason reason, String message, boolean isLocal) {
       super(reason, message);
       this.isLocal = isLocal;
+    }
+
+    /** If a read's time ran out before a snapshot was ready, what {@link Space#keeping} needs. */
+    public Optional<String> goal() {
+      return Optional.of(goal).filter(it -> !it.isEmpty());
+    }
+
+    /** Sets that goal. */
+    @Internal
+    public Refused keeping(String unreached) {
+      goal = unreached;
+      return this;
     }
 
     /** Notes what led to it. */

@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import java.util.Optional;
 import blackboard.wire.space.Reply;
 
 /**
@@ -7,9 +8,14 @@ import blackboard.wire.space.Reply;
  *
  * @param parked how many tasks have failed and are set aside
  * @param reason unless it has finished, what the space waits for
+ * @param goal unless it has finished, what {@link Space#keeping} needs to go on with this wait
  */
-public record Progress(boolean finished, long parked, String reason) {
-  static Progress of(Reply.Progress reply) {
-    return new Progress(reply.finished(), reply.parked(), reply.reason());
+public record Progress(boolean finished, long parked, String reason, Optional<String> goal) {
+  public Progress(boolean finished, long parked, String reason) {
+    this(finished, parked, reason, Optional.empty());
+  }
+
+  static Progress of(Reply.Progress reply, Optional<String> goal) {
+    return new Progress(reply.finished(), reply.parked(), reply.reason(), goal);
   }
 }

@@ -61,6 +61,16 @@ public final class Space {
     return new Space(async.within(timeout), queries);
   }
 
+  /**
+   * For the repeat of a read or an {@link #await} whose time ran out. It waits only for what that
+   * call waited for, so it may lack the writes that were acknowledged since that began.
+   *
+   * @param goal from {@link Progress#goal} or {@link Refused#goal}
+   */
+  public Space keeping(String goal) {
+    return new Space(async.keeping(goal), queries);
+  }
+
   public Saved write(Record... tuples) {
     return write(Arrays.asList(tuples));
   }

@@ -66,6 +66,8 @@ public enum FormatChange {
 
   /** A task may eliminate in a whole matrix with one call. */
   ELIMINATION_KERNEL(7),
+  /** A wait whose time is up is told its goal, and a repeat may keep that. */
+  KEPT_GOALS(7),
   ;
 
   private final int level;

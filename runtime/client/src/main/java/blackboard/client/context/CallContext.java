@@ -1,5 +1,7 @@
 package blackboard.client.context;
 
+import blackboard.client.reads.Tokens;
+import blackboard.client.reads.Reads;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -38,6 +40,7 @@ public final class CallContext {
   public final Runnable beforeChange;
 
   public final BooleanSupplier isGivenUp;
+  public final Reads reads;
 
   public CallContext(OpenSpace open, ProgramCopy program) {
     this(
@@ -47,7 +50,8 @@ public final class CallContext {
         Optional.empty(),
         ReplyRoom.UNBOUNDED,
         () -> {},
-        () -> false);
+        () -> false,
+        open.reads);
   }
 
   private CallContext(
@@ -57,7 +61,9 @@ public final class CallContext {
       Optional<String> idempotencyKey,
       ReplyRoom room,
       Runnable beforeChange,
-      BooleanSupplier isGivenUp) {
+      BooleanSupplier isGivenUp,
+      Reads reads) {
+    this.reads = reads;
     this.open = open;
     this.typing = typing;
     this.timeoutMillis = timeoutMillis;
@@ -69,21 +75,21 @@ public final class CallContext {
 
   public CallContext once(String key) {
     return new CallContext(
-        open, typing, timeoutMillis, Optional.of(key), room, beforeChange, isGivenUp);
+        open, typing, timeoutMillis, Optional.of(key), room, beforeChange, isGivenUp, reads);
   }
 
   public CallContext within(Duration timeout) {
     return new CallContext(
-        open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange, isGivenUp);
+        open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange, isGivenUp, reads);
   }
 
   public CallContext charging(ReplyRoom replyRoom) {
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp);
+        open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp, reads);
   }
 
   public CallContext checking(Runnable check) {
-    return new CallContext(open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp);
+    return new CallContext(open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp, reads);
   }
 
   public CallContext until(BooleanSupplier hasGivenUp) {
@@ -94,7 +100,14 @@ public final class CallContext {
         idempotencyKey,
         room,
         beforeChange,
-        () -> hasGivenUp.getAsBoolean() || isGivenUp.getAsBoolean());
+        () -> hasGivenUp.getAsBoolean() || isGivenUp.getAsBoolean(),
+        reads);
+  }
+
+  public CallContext keeping(String goal) {
+    Reads keeping = open.reads.keeping(Tokens.readGoal(goal, open.partitions));
+    return new CallContext(
+        open, typing, timeoutMillis, idempotencyKey, room, beforeChange, isGivenUp, keeping);
   }
 
   public Types types() {

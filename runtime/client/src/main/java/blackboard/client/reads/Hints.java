@@ -172,6 +172,7 @@ public final class Hints {
    * read.
    */
   public CompletableFuture<List<Found>> read(
+      Reads callers,
       ResolvedMatch search,
       boolean needsSnapshot,
       long waitMillis,
@@ -187,9 +188,9 @@ public final class Hints {
         if (abandoned.getAsBoolean()) {
           result.complete(List.of());
         } else if (left <= 0) {
-          Futures.pipe(reads.one(search, needsSnapshot, timeoutMillis, room), result);
+          Futures.pipe(callers.one(search, needsSnapshot, timeoutMillis, room), result);
         } else if (needsSnapshot) {
-          Futures.then(reads.one(search, true, left + timeoutMillis, room), result, this::settle);
+          Futures.then(callers.one(search, true, left + timeoutMillis, room), result, this::settle);
         } else if (hint.isPresent()) {
           Futures.then(
               reads.peek(hint.getAsInt(), search, 1, false, 0, left + timeoutMillis),

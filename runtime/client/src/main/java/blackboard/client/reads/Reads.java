@@ -1,5 +1,6 @@
 package blackboard.client.reads;
 
+import blackboard.wire.space.KeptGoal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -39,8 +40,6 @@ public final class Reads {
   /** A scan by field is likely to need many partitions for its first page. */
   private static final int FILTERED_WINDOW = 16;
 
-  private static final long POLL_MILLIS = 2000;
-  private static final long LONGEST_POLL_MILLIS = 16_000;
   private static final int SNAPSHOT_TRIES = 4;
 
   /**
@@ -82,63 +81,41 @@ public final class Reads {
   private record Paging(long pinnedMillis, int span) {}
 
   private final Partitions partitions;
+  private final Waits waits;
   private final SharedSearches locating;
-  private final Map<PageOrder, CompletableFuture<Slice>> readAhead = new HashMap<>();
+  private final Map<PageOrder, CompletableFuture<Slice>> readAhead;
 
   /** The scans that have lately pinned their snapshots, by holder, oldest pin first. */
-  private final Map<Long, Paging> pagings = new LinkedHashMap<>();
+  private final Map<Long, Paging> pagings;
 
   public Reads(Partitions partitions) {
     this.partitions = partitions;
+    waits = new Waits(partitions, Optional.empty());
     locating = new SharedSearches(partitions);
+    readAhead = new HashMap<>();
+    pagings = new LinkedHashMap<>();
+  }
+
+  private Reads(Reads shared, KeptGoal goal) {
+    partitions = shared.partitions;
+    waits = new Waits(partitions, Optional.of(goal));
+    // A search that it shared would give others too old a snapshot.
+    locating = new SharedSearches(partitions);
+    readAhead = shared.readAhead;
+    pagings = shared.pagings;
+  }
+
+  /** These reads, where they need cover only the writes before the call that was told a goal. */
+  public Reads keeping(KeptGoal goal) {
+    return new Reads(this, goal);
   }
 
   public CompletableFuture<Reply.Version> fresh(long timeoutMillis) {
-    // The leader must say what is missing before the time is up. But each try asks for a newer
-    // version, so with short waits a space that is slow to close one would never be read.
-    long wait = timeoutMillis / 2;
-    return partitions.ask(
-        0, new Request.FreshVersion(wait), Reply.Version.class, wait, timeoutMillis - wait);
+    return waits.fresh(timeoutMillis);
   }
 
-  /** A partition that cannot answer means "not finished", with the reason. */
-  public CompletableFuture<Reply.Progress> await(long waitMillis, long timeoutMillis) {
-    var result = new CompletableFuture<Reply.Progress>();
-    awaitUntil(
-        partitions.millis() + waitMillis,
-        POLL_MILLIS,
-        Math.min(timeoutMillis, POLL_MILLIS),
-        result);
-    return result;
-  }
-
-  /**
-   * In waits that start short, so that a change of leader does not start the whole wait again. They
-   * grow, since each must be long enough to close a version.
-   */
-  private void awaitUntil(
-      long endMillis, long pollMillis, long graceMillis, CompletableFuture<Reply.Progress> result) {
-    if (result.isDone()) return;
-    long wait = Math.clamp(endMillis - partitions.millis(), 0, pollMillis);
-    Futures.then(
-        partitions
-            .ask(0, new Request.Await(wait), Reply.Progress.class, wait, graceMillis)
-            .exceptionallyCompose(failure ->
-                Futures.isRefusal(failure, Reason.UNAVAILABLE)
-                    ? completedFuture(
-                        new Reply.Progress(
-                            false, 0, String.valueOf(Futures.cause(failure).getMessage())))
-                    : failedFuture(failure)),
-        result,
-        progress -> {
-          if (progress.finished() || partitions.millis() >= endMillis) {
-            result.complete(progress);
-          } else {
-            long longer = Math.min(2 * pollMillis, LONGEST_POLL_MILLIS);
-            partitions.network.schedule(
-                1, () -> awaitUntil(endMillis, longer, graceMillis, result));
-          }
-        });
+  public CompletableFuture<Waits.End> await(long waitMillis, long timeoutMillis) {
+    return waits.end(waitMillis, timeoutMillis);
   }
 
   /** Keeps a version at every replica of some partitions; for no time at all, lets it go. */

@@ -48,7 +48,7 @@ public record Query(
     OpenSpace open = space.open;
     return open.client
         .onLoop(() ->
-            open.reads.onSnapshot(
+            space.reads.onSnapshot(
                 0,
                 open.partitions.count,
                 space.timeoutMillis,

@@ -88,7 +88,7 @@ public final class Outgoing implements OtherLeaders {
   private static boolean tellsOfTuples(Reply reply) {
     return switch (reply) {
       case Reply.Version _, Reply.Progress _, Reply.Stats _, Reply.Refused _ -> false;
-      case Reply.Remembered _, Reply.Step _ -> false;
+      case Reply.Remembered _, Reply.Step _, Reply.NotReached _ -> false;
       default -> true;
     };
   }

@@ -41,9 +41,10 @@ final class CallDispatcher {
       case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
       case Request.PollWatch poll -> calls.add(caller, poll, sizeBytes, poll.waitMillis());
       case Request.LatestVersion latest -> tracker.waitFor(caller, latest, loaded());
-      case Request.FreshVersion(long waitMillis) ->
-          tracker.waitFor(caller, request, waitMillis, loaded());
-      case Request.Await(long waitMillis) -> tracker.waitFor(caller, request, waitMillis, loaded());
+      case Request.FreshVersion(long waitMillis, var goal) ->
+          tracker.waitFor(caller, request, waitMillis, goal, loaded());
+      case Request.Await(long waitMillis, var goal) ->
+          tracker.waitFor(caller, request, waitMillis, goal, loaded());
       case Request.Explain _ when parts.currentEngine() == null -> throw Refusal.noProgram();
       case Request.Explain _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.ListParked list ->

@@ -1,5 +1,8 @@
 package blackboard.core.partition;
 
+import blackboard.wire.FormatChange;
+import blackboard.core.progress.Signal;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Goal;
@@ -16,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class Waiters {
   private static final int MAX_WAITERS = 100_000;
 
+  /** The question of an await that has run out stays open for so long, for its repeat. */
+  private static final long LINGER_MILLIS = 30_000;
+
   private record Waiter(Caller caller, Request request, Goal goal, long deadlineMillis) {}
 
+  private final Context context;
   private final Outgoing outgoing;
   private final List<Waiter> waiters = new ArrayList<>();
 
@@ -27,7 +34,18 @@ final class Waiters {
   private long nextDeadlineMillis = Long.MAX_VALUE;
   private boolean endAwaited;
 
-  Waiters(Outgoing outgoing) {
+  /** The newest question in whose answers the space was quiet, and its failed tasks then. */
+  private long quietQuestion = Signal.NO_QUESTION;
+
+  private long parkedWhenQuiet;
+
+  /** The newest question for which a repeat may come, and until when. */
+  private long lingeringQuestion = Signal.NO_QUESTION;
+
+  private long lingerEndMillis;
+
+  Waiters(Context context, Outgoing outgoing) {
+    this.context = context;
     this.outgoing = outgoing;
   }
 
@@ -49,12 +67,17 @@ final class Waiters {
 
   /** Answers those whose goal is reached or whose time is up. */
   void answer(
-      KnownProgress frontier,
+      KnownProgress present,
       long cleanSince,
       long parkedNow,
       int revision,
       Supplier<String> waitsFor,
       long nowMillis) {
+    if (present.quietQuestion() != Signal.NO_QUESTION) {
+      quietQuestion = present.quietQuestion();
+      parkedWhenQuiet = present.parkedWhenQuiet();
+    }
+    var frontier = new KnownProgress(present.readable(), quietQuestion, parkedWhenQuiet);
     if (frontier.equals(judged) && nowMillis < nextDeadlineMillis) {
       return;
     }
@@ -76,6 +99,14 @@ final class Waiters {
         return false;
       } else if (waiter.request instanceof Request.LatestVersion) {
         outgoing.answerIfLeading(waiter.caller, version);
+      } else if (context.level().has(FormatChange.KEPT_GOALS)) {
+        // A deposed leader's goal could lack writes that its successor has acknowledged.
+        outgoing.answerIfLeading(
+            waiter.caller, new Reply.NotReached(waiter.goal.kept(), parkedNow, waitsFor.get()));
+        if (waiter.goal instanceof Goal.Quiet(long question)) {
+          lingeringQuestion = Math.max(lingeringQuestion, question);
+          lingerEndMillis = nowMillis + LINGER_MILLIS;
+        }
       } else {
         outgoing.answer(
             waiter.caller,
@@ -86,5 +117,9 @@ final class Waiters {
       }
       return true;
     });
+    if (lingeringQuestion > quietQuestion && nowMillis < lingerEndMillis) {
+      endAwaited = true;
+      nextDeadlineMillis = Math.min(nextDeadlineMillis, lingerEndMillis);
+    }
   }
 }

@@ -29,6 +29,7 @@ public final class Documents {
     Map<String, Object> document =
         object("finished", progress.finished(), "failed_tasks", progress.parked());
     if (!progress.finished()) document.put("reason", progress.reason());
+    progress.goal().ifPresent(goal -> document.put("goal", goal));
     return document;
   }
 

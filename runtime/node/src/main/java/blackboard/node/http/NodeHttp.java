@@ -49,6 +49,7 @@ public final class NodeHttp implements AutoCloseable {
   private static final String SPACE = "/v1/spaces/{space}";
   private static final String TUPLES = SPACE + "/tuples/{type}";
   private static final RouteInput WAIT = RouteInput.parameters("wait_ms");
+  private static final RouteInput AWAIT = RouteInput.parameters("wait_ms", SpaceCall.GOAL);
 
   /** {@link SpaceCall#match} refuses a name that is neither an option nor a field. */
   private static final RouteInput TEMPLATE = RouteInput.ANY_PARAMETERS;
@@ -178,11 +179,11 @@ public final class NodeHttp implements AutoCloseable {
         .post(TUPLES + "/watch", Need.READ, TEMPLATE, inSpace(TupleVerbs::watch))
         .get(SPACE + "/watches/{cursor}", Need.READ, WAIT, inSpace(TupleVerbs::poll))
         .delete(SPACE + "/watches/{cursor}", Need.READ, makingRoom(TupleVerbs::unwatch))
-        .post(SPACE + "/await", Need.READ, WAIT, inSpace(TupleVerbs::await))
+        .post(SPACE + "/await", Need.READ, AWAIT, inSpace(TupleVerbs::await))
         .post(
             SPACE + "/queries/{query}",
             Need.READ,
-            RouteInput.BODY,
+            RouteInput.BODY.and(SpaceCall.GOAL),
             inSpace(to -> TupleVerbs.query(to, mayBlock)))
         .get(
             SPACE + "/parked",
@@ -295,8 +296,10 @@ public final class NodeHttp implements AutoCloseable {
       case Refused refused when refused.isLocal() ->
           HttpError.unavailable(
               "this node cannot serve it, so try another: " + refused.getMessage());
-      case Refused refused ->
-          refusal(refused.reason(), refused.getMessage()).retryingAfter(refused.retryAfter());
+      case Refused refused -> {
+        HttpError error = refusal(refused.reason(), refused.getMessage()).retryingAfter(refused.retryAfter());
+        yield refused.goal().map(goal -> error.with("goal", goal)).orElse(error);
+      }
       case Unknown unknown ->
           new HttpError(
                   unknown.reason() == Reason.BUSY ? 429 : 503,

@@ -40,6 +40,9 @@ record SpaceCall(HttpCall call, AsyncSpace space, TupleJson json, Executor worke
 
   private static final int FEW_TUPLES = 64;
 
+  /** Lets a read or an await go on with one whose time ran out. */
+  static final String GOAL = "at_goal";
+
   /** Names a computed key. It has an underscore, like every parameter that is not a field. */
   private static final String KEY = "at_key";
 
@@ -79,6 +82,11 @@ record SpaceCall(HttpCall call, AsyncSpace space, TupleJson json, Executor worke
 
   int count(String name, int byDefault) {
     return (int) call.number(name, 1, AsyncSpace.MAX_PAGE).orElse(byDefault);
+  }
+
+  /** The space, with the goal of an earlier request if this one names it. */
+  AsyncSpace reading() {
+    return call.query(GOAL).map(space::keeping).orElse(space);
   }
 
   /** The space, under the request's idempotency key if it has one. */

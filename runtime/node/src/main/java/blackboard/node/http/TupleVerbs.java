@@ -48,14 +48,14 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> read(SpaceCall to) {
-    Match<Record> match = to.match("wait_ms", "page_size", CURSOR);
+    Match<Record> match = to.match("wait_ms", "page_size", CURSOR, SpaceCall.GOAL);
     int size = to.count("page_size", DEFAULT_PAGE);
     Optional<String> cursor = to.call().query(CURSOR);
     Duration wait = to.waiting(0);
     CompletableFuture<Page<Record>> coming =
         cursor.isPresent()
             ? to.space().page(match, size, cursor)
-            : to.call().whileConnected(to.space().firstPage(match, size, wait));
+            : to.call().whileConnected(to.reading().firstPage(match, size, wait));
     return coming.thenCompose(page ->
         to.tuples(
             page.tuples(),
@@ -76,7 +76,7 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> count(SpaceCall to) {
-    return to.space().count(to.match()).thenApply(count -> to.reply(object("count", count)));
+    return to.reading().count(to.match(SpaceCall.GOAL)).thenApply(count -> to.reply(object("count", count)));
   }
 
   static CompletableFuture<Response> remove(SpaceCall to) {
@@ -194,13 +194,13 @@ final class TupleVerbs {
 
   static CompletableFuture<Response> await(SpaceCall to) {
     return to.call()
-        .whileConnected(to.space().await(to.waiting(DEFAULT_AWAIT_MILLIS)))
+        .whileConnected(to.reading().await(to.waiting(DEFAULT_AWAIT_MILLIS)))
         .thenApply(progress -> to.reply(Documents.progress(progress)));
   }
 
   static CompletableFuture<Response> query(SpaceCall to, Executor mayBlock) {
     return to.withBody(body ->
-            to.space()
+            to.reading()
                 .queryFrom(
                     to.json()
                         .metered(to.space().room::take)

@@ -382,9 +382,13 @@ public sealed interface Request {
 
   /**
    * To partition 0's leader: a readable version that covers every write acknowledged before this
-   * call. Gets {@link Reply.Version}.
+   * call, or before the one that was told the goal. Gets {@link Reply.Version} or {@link Reply.NotReached}.
    */
-  record FreshVersion(long waitMillis) implements Request {}
+  record FreshVersion(long waitMillis, @Since(7) Optional<KeptGoal> goal) implements Request {
+    public FreshVersion(long waitMillis) {
+      this(waitMillis, Optional.empty());
+    }
+  }
 
   /**
    * To partition 0's leader: the newest readable version, once it is at least {@code least} or the
@@ -393,7 +397,11 @@ public sealed interface Request {
   record LatestVersion(long least, long waitMillis) implements Request {}
 
   /** To partition 0's leader: waits until no task can fire. Gets {@link Reply.Progress}. */
-  record Await(long waitMillis) implements Request {}
+  record Await(long waitMillis, @Since(7) Optional<KeptGoal> goal) implements Request {
+    public Await(long waitMillis) {
+      this(waitMillis, Optional.empty());
+    }
+  }
 
   /** A read of a snapshot, sent to any replica. */
   sealed interface Read extends Request {
