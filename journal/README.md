@@ -94,6 +94,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 ## Memory and overload
 
 - [Admission by delay](admission-by-delay.md)
+- [A wait keeps its goal](a-wait-keeps-its-goal.md)
+- [Room for live spaces](room-for-live-spaces.md)
 - [A line of lookups](a-line-of-lookups.md)
 - [One account of bytes, and back-pressure on rules](memory-account.md)
 - [Merges that span several entries](owed-merges.md)

@@ -41,6 +41,7 @@ The ranges overlap, so this shows no gain either.
 - **All waiting tasks count.** Tasks that wait for a dead partition, or for memory, would then have closed live partitions at 4,096 tasks. Only ready ones count, which leaves contended rounds to the old count.
 - **Weigh the queue as a batch begins.** In the simulator, with slow workers, what had arrived since the last batch counted as delay although one batch finished it all. It is now weighed as the batch ends.
 - **Let 250 triggers a second through, whatever the delay.** That was twice the simulated cluster's capacity, and would be for any rule of 10 ms. The trickle now follows the tasks that fire.
+- **The trickle need not pass the count that follows the heap.** Two million timers that fell due together passed that count, and a lone write waited 6 s for them. They are in memory already, and each write is charged for its own, so the trickle now passes while tasks fire.
 - **Capacity is what a large batch gets.** Batches of 100,000 or 300,000 jobs, each awaited, did 35,000 to 37,000 a second, half of what the admitted overload did. The benchmark measures a closed loop.
 
 ## What it misses

@@ -57,3 +57,6 @@ A model that had written none of these changes read each one. It did not run the
 | `WriteOrderTest`, a removal after a completion | In runs it no longer looks at the result, but only that the call waited. | The case is new since 0.6.0, and the manual promises no such order within a run. |
 
 The same reader changed `Traffic.observe` in `tools/kafka`, which read only the first page of `/v1/traffic`. A page ends after 250 ms, so on a crowded machine it reported a lost edge that a later page had. It now reads all pages, and demands the same. Nobody else has checked that.
+
+`FullSpaceTest.aRestoreMayFillMoreThanTasksCould` now drops the small cluster's own empty space before it restores. It demanded that a restore fill the reserve beside a live space, which stops that space's writes.
+Its demands on a restore that is alone are the same, and `aRestoreThatWouldStopALiveSpacesWritesIsRefused` covers the other case. Nobody else has checked that.

@@ -82,6 +82,7 @@ class DamagedTextAndFilesTest {
       try {
         int last =
             switch (Tokens.read(text.toString(), Tokens.Token.class, "a token", partitions)) {
+              case Tokens.Goal _ -> 0;
               case Tokens.Searched searched -> searched.cursor().partition();
               case Tokens.ScanCursor cursor -> cursor.partition();
               case Tokens.WatchCursor cursor -> cursor.first() + cursor.from().size() - 1;

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.util.Collections;
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,59 @@ class BurstsTest {
     script.leader(script.partition(1)).kill();
     writes.addAll(offer(script, 2, 100, false));
     script.await(Futures.all(writes));
+  }
+
+  record Due(long key) {}
+
+  /** Each trigger is due after the same delay. Jobs are there to be written meanwhile. */
+  record Herd() implements Program {
+    @Override
+    public void define(Rules rules) {
+      new Hopping(false).define(rules);
+      rules
+          .rule("due", rules.bag(Due.class, rules.hashed(Long.class), Due::key))
+          .after(Duration.ofSeconds(20))
+          .fire((_, _) -> {});
+    }
+  }
+
+  @Test
+  void aSmallWriteDoesNotWaitForTimersThatFellDueTogether() {
+    Script script = new Script(3, 1, new Herd());
+    script.await(script.space.write(LongStream.range(0, 30_000).mapToObj(Due::new).toList()));
+    script.runFor(15_000 * MILLIS);
+    script.cluster.nodes().forEach(node -> node.slowDownWorkers(30));
+    while (script.await(script.space.stats()).getFirst().fired() < 2000) {
+      script.runFor(10 * MILLIS);
+    }
+    script.await(script.space.write(new Job(1, 1)));
+    assertThat(script.await(script.space.stats()).getFirst().backlog()).isGreaterThan(10_000);
+  }
+
+  /** The jobs of one key, which never end. */
+  record Endless() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var jobs = rules.bag(Job.class, keys, Job::key);
+      rules
+          .rule("again", jobs)
+          .with(rules.table(Count.class, keys, Count::key).slot())
+          .fire((job, _, out) -> out.emit(jobs, job));
+    }
+  }
+
+  @Test
+  void aRepeatedWriteKeepsItsPlaceBehindTheTriggersAtItsKey() {
+    Script script = new Script(3, 1, new Endless());
+    script.await(script.space.write(Collections.nCopies(20_000, new Job(1, 0))));
+    script.cluster.nodes().forEach(node -> node.slowDownWorkers(100));
+    AsyncSpace hasty = script.space.within(Duration.ofSeconds(3)).once("row");
+    int tries = 1;
+    while (!script.await(Futures.ended(List.of(hasty.write(new Count(1, 1))))) && tries < 20) {
+      tries++;
+    }
+    assertThat(tries).isBetween(2, 19);
   }
 
   /** The simulator fails it if a new form is written. */

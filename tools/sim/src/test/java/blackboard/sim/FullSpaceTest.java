@@ -297,6 +297,26 @@ class FullSpaceTest {
     assertThat(script.await(restoring).tuples()).isEqualTo(jobs);
   }
 
+  @Test
+  void aRestoreThatWouldStopALiveSpacesWritesIsRefused() {
+    Script script = new Script(3, 2, new Jobs(false, false), HEAP_BYTES);
+    Account memory = script.cluster.nodes().getFirst().memory();
+    int at = 0;
+    for (; memory.heldBytes(Use.TUPLES) < memory.tuplesLimitBytes() * 0.53; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    var file = new ByteArrayOutputStream();
+    script.await(Backup.save(script.clients.operator(), "test", file));
+    var backup = new ByteArrayInputStream(file.toByteArray());
+    var restoring =
+        Restore.from(script.clients.operator(), backup, Optional.of("copy"), OptionalInt.empty());
+    while (!restoring.isDone()) {
+      script.await(script.space.write(jobs(at).subList(0, 1)));
+    }
+    assertThatThrownBy(restoring::join).hasMessageContaining("room that other spaces need");
+    script.await(script.space.write(jobs(at)));
+  }
+
   /** As 0.2.0 let a space do. */
   @Test
   void aRestoreMayFillMoreThanTasksCould() {
@@ -309,6 +329,7 @@ class FullSpaceTest {
     roomy.await(Backup.save(roomy.clients.operator(), "test", file));
 
     Script small = new Script(3, 2, new Jobs(false, false), HEAP_BYTES);
+    drop(small);
     var backup = new ByteArrayInputStream(file.toByteArray());
     var restoring =
         Restore.from(small.clients.operator(), backup, Optional.of("copy"), OptionalInt.empty());

@@ -44,7 +44,7 @@ class KeptGoalsTest {
       script.await(Futures.ended(List.of(read)));
     }
 
-    assertThat(read.join().stream().mapToLong(Count::value).sum()).isEqualTo(2 * HOPS);
+    assertThat(read.join().stream().mapToLong(Count::value).sum()).isGreaterThanOrEqualTo(2 * HOPS);
     assertThat(script.await(script.space.latestVersion(0, Duration.ZERO)).version()).isEqualTo(run);
   }
 

@@ -22,10 +22,6 @@ public final class Admission {
   private static final long CALM_MILLIS = 1000;
 
   private static final int LEAST_RETRY_MILLIS = 20;
-  private static final int MOST_RETRY_MILLIS = 5000;
-
-  /** Rules may keep up a backlog for good, so one trigger always passes for so many tasks. */
-  private static final long TASKS_PER_TRICKLE = 1000;
 
   /** The parts of the most tasks that may wait however slow they are. */
   private static final int FREE_PART = 16;
@@ -57,6 +53,7 @@ public final class Admission {
 
   private final long mostTasks;
   private final Throughput tasks;
+  private final Trickle trickle;
   private final TaskQueue queue;
   private final RunSize runs;
   private Workload workload;
@@ -66,13 +63,13 @@ public final class Admission {
   private long granted;
   private long grantedMillis;
   private long calmMillis;
-  private long trickleMillis;
 
   /** For a partition that has memory for so many tasks. */
   public Admission(long mostTasks, long nowMillis) {
     long usual = Math.min(mostTasks, USUAL_MOST_TASKS);
     this.mostTasks = mostTasks;
     tasks = new Throughput(nowMillis);
+    trickle = new Trickle(tasks);
     queue = new TaskQueue(usual / FREE_PART + 1, tasks, nowMillis);
     runs = new RunSize(usual / FREE_PART_IN_RUNS + 1);
     workload = queue;
@@ -97,6 +94,7 @@ public final class Admission {
    */
   public void note(Figures figures) {
     tasks.note(figures.fired, nowMillis);
+    trickle.note(figures.fired);
     spareTasks = figures.inRuns ? Long.MAX_VALUE : mostTasks - figures.kept;
     workload = figures.inRuns ? runs : queue;
     workload.note(figures);
@@ -127,10 +125,7 @@ public final class Admission {
     if (!isBehind()) {
       return Reply.Room.AMPLE;
     }
-    long triggers = Math.min(Math.max(1, wanted), Math.min(workload.room(), spareTasks) - granted);
-    if (triggers <= 0 && granted == 0 && spareTasks >= 0 && nowMillis >= trickleMillis) {
-      triggers = 1;
-    }
+    long triggers = Math.min(Math.max(1, wanted), Math.max(room(), trickle.triggers()) - granted);
     if (triggers <= 0) {
       calmMillis = nowMillis + CALM_MILLIS;
       return new Reply.Room(0, retryMillis());
@@ -140,24 +135,26 @@ public final class Admission {
     return new Reply.Room(triggers, 0);
   }
 
+  private long room() {
+    return Math.min(workload.room(), spareTasks);
+  }
+
   /** Whether even a write that has begun must wait with its triggers. */
   public boolean refusesTriggers() {
-    return spareTasks < 0
-        || (workload.excessMillis() > REFUSING_MILLIS && nowMillis < trickleMillis);
+    return (spareTasks < 0 || workload.excessMillis() > REFUSING_MILLIS) && trickle.triggers() == 0;
   }
 
   /** When there may be room again. */
   public int retryMillis() {
-    long millis = Math.min(workload.excessMillis(), trickleMillis - nowMillis);
-    return Math.clamp(millis, LEAST_RETRY_MILLIS, MOST_RETRY_MILLIS);
+    long millis = Math.min(workload.excessMillis(), trickle.millisUntilNext());
+    return Math.clamp(millis, LEAST_RETRY_MILLIS, Trickle.MOST_DEBT_MILLIS);
   }
 
   /** Counts the triggers of a piece that is saved. */
   public void add(int triggers) {
     granted = Math.max(0, granted - triggers);
     spareTasks -= triggers;
-    long debtMillis = Math.min(tasks.millisFor(triggers * TASKS_PER_TRICKLE), MOST_RETRY_MILLIS);
-    trickleMillis = Math.max(trickleMillis, nowMillis + debtMillis);
+    trickle.spend(triggers);
     runs.add(workload.equals(runs) ? triggers : 0);
   }
 }

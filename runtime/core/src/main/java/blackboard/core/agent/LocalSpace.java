@@ -112,7 +112,14 @@ final class LocalSpace implements Surroundings {
       jarAskedNanos = OptionalLong.empty();
     }
     wanted = spec;
+    if (!spec.isRestoring()) {
+      quota.leaveRoomFor(List.of());
+    }
     loadNext();
+  }
+
+  boolean isRestoring() {
+    return wanted.isRestoring();
   }
 
   @Override

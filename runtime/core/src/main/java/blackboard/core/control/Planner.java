@@ -157,20 +157,26 @@ final class Planner {
       return;
     }
     Share from = hindering.getFirst();
+    // Only a group that would otherwise lack a copy is worth a node's last room.
+    boolean isRepair = tally.lacksCopy(group, from) && wayBack(group).isEmpty();
     List<Share> roomy =
         outsiders(placement)
-            .filter(to -> room.fits(group, to) && !room.isFullFor(group, to))
+            .filter(to -> room.fits(group, to) && !room.isFullFor(group, to) && (isRepair || room.staysWritable(group, to)))
             .toList();
     Optional<Share> instead = bestNewcomer(group, from.id(), roomy);
     if (instead.isEmpty() && tally.lacksCopy(group, from)) {
       homeless.add(group);
-      instead =
-          placement.leaving().stream()
-              .map(tally::share)
-              .filter(share -> share.member.up() && !tally.lacksCopy(group, share))
-              .findFirst();
+      instead = wayBack(group);
     }
     instead.ifPresent(to -> tally.replace(group, from.id(), to.id()));
+  }
+
+  /** A node that a group is leaving, and that still has its copy. */
+  private Optional<Share> wayBack(Group group) {
+    return tally.placement(group).leaving().stream()
+        .map(tally::share)
+        .filter(share -> share.member.up() && !tally.lacksCopy(group, share))
+        .findFirst();
   }
 
   /**

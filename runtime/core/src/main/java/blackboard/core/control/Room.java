@@ -58,6 +58,11 @@ final class Room {
         && (isFullFor(group, node) || (!holds(node, 0) && tally.lacksCopy(group, node)));
   }
 
+  /** Whether a node would still take writes with a replica, even if the reports are out. */
+  boolean staysWritable(Group group, Share to) {
+    return group.equals(Group.CONTROL) || fillWith(group, to) <= 1 - GAIN;
+  }
+
   /** Whether a replica is worth the room that it would take, if it is safer there. */
   boolean fitsWell(Group group, Share to) {
     return group.equals(Group.CONTROL)

@@ -1,5 +1,6 @@
 package blackboard.core.room;
 
+import java.util.List;
 import blackboard.core.machine.Allowance;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -16,7 +17,16 @@ public final class Quota {
   private static final int TIMES_FREE = Account.QUOTA_TIMES_FREE;
   private static final int TIMES_FREE_WITH_SPARE = 16;
 
+  /** A live space needs an eighth of its size free in order to take writes at all. */
+  private static final int LIVE_PART_KEPT_FREE = 5;
+
+  /** However small the live spaces are, a restore leaves them this part of the room for tuples. */
+  private static final int LEAST_PART_KEPT_FREE = 32;
+
   final Account account;
+
+  /** While the space is being restored beside live ones, what it must leave free; else 0. */
+  private volatile long keptFreeBytes;
 
   /** What the space's replicas here hold. */
   final AtomicLong heldBytes = new AtomicLong();
@@ -51,9 +61,28 @@ public final class Quota {
         sizeBytes + freeBytes(TIMES_FREE),
         sizeBytes + freeBytes(TIMES_FREE_WITH_SPARE),
         sizeBytes + account.freeTupleBytes(),
-        sizeBytes + account.freeTupleBytesWithReserve(),
+        sizeBytes + freeBytesToLimit(),
         0,
         false);
+  }
+
+  private long freeBytesToLimit() {
+    long keptBytes = keptFreeBytes;
+    return keptBytes == 0
+        ? account.freeTupleBytesWithReserve()
+        : account.tuplesLimitBytes() - account.heldBytes(Use.TUPLES) - keptBytes;
+  }
+
+  /** Keeps a restore from filling the node so far that these spaces could not grow. */
+  public void leaveRoomFor(List<Quota> live) {
+    keptFreeBytes =
+        live.stream()
+            .mapToLong(it ->
+                Math.max(
+                    it.heldBytes() / LIVE_PART_KEPT_FREE,
+                    account.tuplesLimitBytes() / LEAST_PART_KEPT_FREE))
+            .max()
+            .orElse(0);
   }
 
   /** How many of the space's replicas this node has. */
@@ -76,8 +105,9 @@ public final class Quota {
   }
 
   String reason() {
-    return "its memory is full (this space holds %d MiB, and all spaces %d of %d MiB); %s"
+    return "%s (this space holds %d MiB, and all spaces %d of %d MiB); %s"
         .formatted(
+            keptFreeBytes == 0 ? "its memory is full" : "a restore may not take the room that other spaces need",
             heldBytes.get() >> 20,
             account.heldBytes(Use.TUPLES) >> 20,
             account.tuplesLimitBytes() >> 20,

@@ -170,6 +170,21 @@ class RoomTest {
   }
 
   @Test
+  void nodesThatJoinAFullClusterAreNotFilledInTurn() {
+    var cluster = new PaperCluster(9);
+    cluster.capacityMegabytes = _ -> 240;
+    cluster.create("s", 24);
+    cluster.megabytes = _ -> 30;
+    cluster.isFull = node -> node <= 9;
+    cluster.pass(10);
+    cluster.movesFinish = false;
+    cluster.grow(12);
+    cluster.pass(60);
+    assertThat(List.of(10, 11, 12))
+        .allSatisfy(node -> assertThat(megabytes(cluster).get(node)).isBetween(100, 200));
+  }
+
+  @Test
   void aDrainOntoANodeThatFillsIsTakenBackAndSaysWhy() {
     var cluster = withFullNewcomer(_ -> {});
     cluster.isFull = _ -> false;
