@@ -105,9 +105,8 @@ public final class Quota {
   }
 
   String reason() {
-    return "%s (this space holds %d MiB, and all spaces %d of %d MiB); %s"
+    return "its memory is full (this space holds %d MiB, and all spaces %d of %d MiB); %s"
         .formatted(
-            keptFreeBytes == 0 ? "its memory is full" : "a restore may not take the room that other spaces need",
             heldBytes.get() >> 20,
             account.heldBytes(Use.TUPLES) >> 20,
             account.tuplesLimitBytes() >> 20,
