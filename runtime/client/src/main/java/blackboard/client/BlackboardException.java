@@ -1,7 +1,7 @@
 package blackboard.client;
 
-import java.util.Optional;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A call that did not succeed. Its kind says whether it may have changed anything. */
 public abstract sealed class BlackboardException extends RuntimeException {

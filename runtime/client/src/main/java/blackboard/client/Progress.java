@@ -1,7 +1,7 @@
 package blackboard.client;
 
-import java.util.Optional;
 import blackboard.wire.space.Reply;
+import java.util.Optional;
 
 /**
  * Whether no task can fire.

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.util.Collections;
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import blackboard.client.transport.Futures;
 import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;

@@ -1,11 +1,11 @@
 package blackboard.client.context;
 
-import blackboard.client.reads.Tokens;
-import blackboard.client.reads.Reads;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.reads.Reads;
+import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.GivenUp;
 import blackboard.client.transport.ReplyRoom;
@@ -80,7 +80,14 @@ public final class CallContext {
 
   public CallContext within(Duration timeout) {
     return new CallContext(
-        open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange, isGivenUp, reads);
+        open,
+        typing,
+        Math.max(1, millis(timeout)),
+        idempotencyKey,
+        room,
+        beforeChange,
+        isGivenUp,
+        reads);
   }
 
   public CallContext charging(ReplyRoom replyRoom) {
@@ -89,7 +96,8 @@ public final class CallContext {
   }
 
   public CallContext checking(Runnable check) {
-    return new CallContext(open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp, reads);
+    return new CallContext(
+        open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp, reads);
   }
 
   public CallContext until(BooleanSupplier hasGivenUp) {

@@ -1,6 +1,5 @@
 package blackboard.client.reads;
 
-import blackboard.wire.space.KeptGoal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import blackboard.client.transport.Partitions;
 import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.wire.space.Found;
+import blackboard.wire.space.KeptGoal;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

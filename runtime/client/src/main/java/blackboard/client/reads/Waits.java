@@ -37,11 +37,15 @@ public record Waits(Partitions partitions, Optional<KeptGoal> given) {
 
   /** Each request waits for half of what is left, so that the leader can say what is missing. */
   private void freshUntil(
-      long endMillis, Optional<KeptGoal> goal, String missing, CompletableFuture<Reply.Version> result) {
+      long endMillis,
+      Optional<KeptGoal> goal,
+      String missing,
+      CompletableFuture<Reply.Version> result) {
     long leftMillis = Math.max(1, endMillis - partitions.millis());
     long wait = leftMillis / 2;
     Futures.when(
-        partitions.ask(0, new Request.FreshVersion(wait, goal), Reply.class, wait, leftMillis - wait),
+        partitions.ask(
+            0, new Request.FreshVersion(wait, goal), Reply.class, wait, leftMillis - wait),
         reply -> {
           if (!(reply instanceof Reply.NotReached(KeptGoal told, var _, String reason))) {
             result.complete((Reply.Version) reply);
@@ -56,7 +60,8 @@ public record Waits(Partitions partitions, Optional<KeptGoal> given) {
             result.completeExceptionally(failure);
           } else {
             boolean knowsBetter = leftMillis < HASTY_MILLIS && !missing.isEmpty();
-            result.completeExceptionally(unreached(knowsBetter ? missing : messageOf(failure), goal.get()));
+            result.completeExceptionally(
+                unreached(knowsBetter ? missing : messageOf(failure), goal.get()));
           }
         });
   }
@@ -95,7 +100,8 @@ public record Waits(Partitions partitions, Optional<KeptGoal> given) {
             .thenApply(Waits::endOf)
             .exceptionallyCompose(failure ->
                 Futures.isRefusal(failure, Reason.UNAVAILABLE)
-                    ? completedFuture(new End(new Reply.Progress(false, 0, messageOf(failure)), goal))
+                    ? completedFuture(
+                        new End(new Reply.Progress(false, 0, messageOf(failure)), goal))
                     : failedFuture(failure)),
         result,
         end -> {

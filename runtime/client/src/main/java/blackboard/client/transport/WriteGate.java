@@ -179,7 +179,8 @@ public final class WriteGate {
     }
 
     BlackboardException refusal() {
-      long millis = Math.max(retryMillis, Math.clamp(expectedMillis(), MOST_PAUSE_MILLIS, PACE_MILLIS));
+      long millis =
+          Math.max(retryMillis, Math.clamp(expectedMillis(), MOST_PAUSE_MILLIS, PACE_MILLIS));
       return new Refused(
               Reason.BUSY,
               "writes come faster than partition %d can work them off; try again in %d ms"

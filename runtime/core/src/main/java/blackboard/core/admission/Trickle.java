@@ -1,8 +1,8 @@
 package blackboard.core.admission;
 
 /**
- * The few triggers that pass where there is no room. A backlog may be none of the writers' doing, as
- * when many timers fall due together, and rules may keep one up for good.
+ * The few triggers that pass where there is no room. A backlog may be none of the writers' doing,
+ * as when many timers fall due together, and rules may keep one up for good.
  */
 final class Trickle {
   private static final long TASKS_PER_TRIGGER = 1000;

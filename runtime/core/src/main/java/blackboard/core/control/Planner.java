@@ -161,7 +161,10 @@ final class Planner {
     boolean isRepair = tally.lacksCopy(group, from) && wayBack(group).isEmpty();
     List<Share> roomy =
         outsiders(placement)
-            .filter(to -> room.fits(group, to) && !room.isFullFor(group, to) && (isRepair || room.staysWritable(group, to)))
+            .filter(to ->
+                room.fits(group, to)
+                    && !room.isFullFor(group, to)
+                    && (isRepair || room.staysWritable(group, to)))
             .toList();
     Optional<Share> instead = bestNewcomer(group, from.id(), roomy);
     if (instead.isEmpty() && tally.lacksCopy(group, from)) {

@@ -1,13 +1,13 @@
 package blackboard.core.partition;
 
-import blackboard.wire.FormatChange;
-import blackboard.core.progress.Signal;
-import blackboard.core.engine.tuples.Context;
 import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Goal;
 import blackboard.core.progress.KnownProgress;
+import blackboard.core.progress.Signal;
 import blackboard.core.verbs.Refusal;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;

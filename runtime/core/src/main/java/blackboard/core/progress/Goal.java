@@ -1,6 +1,7 @@
 package blackboard.core.progress;
 
 import blackboard.wire.space.KeptGoal;
+
 /** What a caller waits for. */
 public sealed interface Goal {
   /** That this version or a later one can be read. */
@@ -17,12 +18,16 @@ public sealed interface Goal {
     };
   }
 
-  /** A goal that is set now covers all that an earlier one does, so the sooner of the two will do. */
+  /**
+   * A goal that is set now covers all that an earlier one does, so the sooner of the two will do.
+   */
   default Goal orEarlier(KeptGoal earlier) {
     KeptGoal own = kept();
     if (earlier.isQuestion() != own.isQuestion() || earlier.number() >= own.number()) {
       return this;
     }
-    return own.isQuestion() ? new Quiet(Math.max(1, earlier.number())) : new Version(earlier.number());
+    return own.isQuestion()
+        ? new Quiet(Math.max(1, earlier.number()))
+        : new Version(earlier.number());
   }
 }

@@ -1,9 +1,9 @@
 package blackboard.core.room;
 
-import java.util.List;
 import blackboard.core.machine.Allowance;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

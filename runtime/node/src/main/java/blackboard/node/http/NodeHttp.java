@@ -297,7 +297,8 @@ public final class NodeHttp implements AutoCloseable {
           HttpError.unavailable(
               "this node cannot serve it, so try another: " + refused.getMessage());
       case Refused refused -> {
-        HttpError error = refusal(refused.reason(), refused.getMessage()).retryingAfter(refused.retryAfter());
+        HttpError error =
+            refusal(refused.reason(), refused.getMessage()).retryingAfter(refused.retryAfter());
         yield refused.goal().map(goal -> error.with("goal", goal)).orElse(error);
       }
       case Unknown unknown ->

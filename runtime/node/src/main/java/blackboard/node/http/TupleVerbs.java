@@ -76,7 +76,9 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> count(SpaceCall to) {
-    return to.reading().count(to.match(SpaceCall.GOAL)).thenApply(count -> to.reply(object("count", count)));
+    return to.reading()
+        .count(to.match(SpaceCall.GOAL))
+        .thenApply(count -> to.reply(object("count", count)));
   }
 
   static CompletableFuture<Response> remove(SpaceCall to) {

@@ -382,7 +382,8 @@ public sealed interface Request {
 
   /**
    * To partition 0's leader: a readable version that covers every write acknowledged before this
-   * call, or before the one that was told the goal. Gets {@link Reply.Version} or {@link Reply.NotReached}.
+   * call, or before the one that was told the goal. Gets {@link Reply.Version} or {@link
+   * Reply.NotReached}.
    */
   record FreshVersion(long waitMillis, @Since(7) Optional<KeptGoal> goal) implements Request {
     public FreshVersion(long waitMillis) {
