@@ -17,7 +17,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -106,6 +108,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private long messages;
   private long repliedNanos = System.nanoTime();
   private boolean moving;
+  private boolean isPutOff;
+  private @Nullable HttpHeaders admittedHeaders;
+  private @Nullable IdleStateHandler stalls;
+  private ChannelHandlerContext encoder;
+  static final boolean COHORT = Integer.getInteger("cohort", 16) > 1;
   private boolean hasPipelined;
   private boolean looksAgain;
 
@@ -141,20 +148,30 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    startTimers(context);
+    encoder = context.pipeline().context(HttpResponseEncoder.class);
   }
 
-  private static void startTimers(ChannelHandlerContext context) {
-    context
-        .pipeline()
-        .addFirst(new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, 0, SECONDS));
+  /** Its timers cost each read and write, so they start only once something could stall. */
+  private IdleStateHandler watchStalls(ChannelHandlerContext context) {
+    if (stalls == null) {
+      stalls = new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, 0, SECONDS);
+      context.pipeline().addFirst(stalls);
+    }
+    return stalls;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
       messages++;
+      if (isPutOff) advance(context);
       if (closing) return;
+      if (message instanceof FullHttpRequest head && isRepeat(head)) {
+        guest.busy();
+        requests++;
+        enqueue(context, head, EMPTY, true);
+        return;
+      }
       if (message instanceof HttpRequest head) begin(context, head);
       if (message instanceof HttpContent content && request != null) {
         gather(context, request, content);
@@ -164,7 +181,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Only its target sets it apart from the last request, so nothing else is judged again. */
+  @SuppressWarnings("ReferenceEquality") // The decoder shares equal headers.
+  private boolean isRepeat(FullHttpRequest head) {
+    return head.headers() == admittedHeaders && depth() == 0 && guard.admitsAgain(routes);
+  }
+
   private void begin(ChannelHandlerContext context, HttpRequest head) {
+    admittedHeaders = null;
     guest.busy();
     requests++;
     HttpError fault = HttpRules.fault(head);
@@ -186,6 +210,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       refuse(context, head, refusal, !asksFirst);
       return;
     }
+    if (!asksFirst && HttpUtil.isKeepAlive(head) && head.method().equals(HttpMethod.GET)) admittedHeaders = head.headers();
     request = head;
     owesContinue = asksFirst;
     sayContinue(context);
@@ -195,7 +220,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private void sayContinue(ChannelHandlerContext context) {
     if (owesContinue && depth() == 0 && ending == null) {
       owesContinue = false;
-      context.pipeline().get(IdleStateHandler.class).resetReadTimeout();
+      watchStalls(context).resetReadTimeout();
       var _ =
           context.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -222,16 +247,15 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       }
     }
     if (!(content instanceof LastHttpContent)) return;
-    byte[] whole = takeBody();
+    enqueue(context, head, takeBody(), HttpUtil.isKeepAlive(head));
+  }
+
+  private void enqueue(
+      ChannelHandlerContext context, HttpRequest head, byte[] whole, boolean keepAlive) {
     HttpCall.Caller caller = caller(context);
     enqueue(
         context,
-        new Exchange(
-            head,
-            whole.length,
-            caller,
-            HttpUtil.isKeepAlive(head),
-            () -> answer(head, whole, caller)));
+        new Exchange(head, whole.length, caller, keepAlive, () -> answer(head, whole, caller)));
   }
 
   private CompletableFuture<Response> answer(
@@ -319,7 +343,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     waiting.add(exchange);
     if (!exchange.onlyReads()) waitingChanges++;
     closing |= !exchange.keepAlive;
-    advance(context);
+    if (COHORT && depth() == 1 && exchange.onlyReads()) {
+      isPutOff = true;
+    } else {
+      advance(context);
+    }
   }
 
   private Exchange dequeue(ArrayDeque<Exchange> from) {
@@ -330,6 +358,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** Writes the replies that are ready, and starts the requests whose turn has come. */
   private void advance(ChannelHandlerContext context) {
+    isPutOff = false;
     writeReady(context);
     while (isNextDue(context.channel()) && mayStart(waiting.getFirst())) {
       start(context, waiting.removeFirst());
@@ -349,6 +378,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void endInput(ChannelHandlerContext context) {
     if (hasInputEnded) return;
+    if (isPutOff) advance(context);
+    watchStalls(context);
     presence.noteHangUp();
     hasInputEnded = true;
     inputEndedNanos = System.nanoTime();
@@ -451,6 +482,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
     var response = HttpRules.reply(exchange.request, reply, keepAlive);
     boolean isDelivery = presence.needsClient(exchange.caller.arrival());
+    watchStalls(context);
     unsent++;
     if (isDelivery) deliveries++;
     var mayEnd = exchange.caller.lastWord().get();
@@ -476,14 +508,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private static void writeUnwatched(
+  private void writeUnwatched(
       ChannelHandlerContext context, HttpRequest request, Response reply) {
     var _ =
         PlainReplies.isPlain(request, reply)
-            ? context
-                .pipeline()
-                .context(HttpResponseEncoder.class)
-                .write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
+            ? encoder.write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
             : context.write(HttpRules.reply(request, reply, true), context.voidPromise());
   }
 
@@ -590,7 +619,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    flush(context);
+    if (request != null) watchStalls(context);
+    if (isPutOff) {
+      awaited++;
+      Cohort.join(new Cohort.Member() {
+        public void answer() { if (isPutOff) advance(context); }
+        public void send() { awaited--; flush(context); }
+      }, context.executor());
+    } else flush(context);
   }
 
   private void flush(ChannelHandlerContext context) {
@@ -599,15 +635,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     if (wanted != context.channel().eventLoop()
         && requests >= REQUESTS_BEFORE_MOVING
         && isAtRest(context.channel())) {
-      context.pipeline().remove(IdleStateHandler.class);
+      if (stalls != null) context.pipeline().remove(stalls);
+      stalls = null;
       moving = true;
-      ConnectionMover.move(
-          context.channel(),
-          wanted,
-          () -> {
-            moving = false;
-            startTimers(context);
-          });
+      ConnectionMover.move(context.channel(), wanted, () -> moving = false);
     }
   }
 

@@ -53,6 +53,13 @@ final class Guard {
     return grant;
   }
 
+  /** Whether the last request's headers would be admitted again, whatever the target. */
+  boolean admitsAgain(Routes routes) {
+    return security.isPresent()
+        ? grant != null && !revoked && !keyring().lacksLease()
+        : routes.soleCaller().isEmpty();
+  }
+
   /**
    * Judges a request by its head, before any of its body is kept.
    *

@@ -9,7 +9,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -70,14 +69,14 @@ public final class HttpCall {
   }
 
   private final HttpRequest request;
-  private final QueryStringDecoder target;
+  final Target target;
   private final Map<String, String> pathValues;
   private final byte[] body;
   private final Caller caller;
 
   HttpCall(
       HttpRequest request,
-      QueryStringDecoder target,
+      Target target,
       Map<String, String> pathValues,
       byte[] body,
       Caller caller) {
@@ -131,18 +130,18 @@ public final class HttpCall {
 
   /** The path as it was sent, without the query. */
   public String rawPath() {
-    return target.rawPath();
+    return target.path;
   }
 
   /** The path and the query, as they were sent. */
   public String rawTarget() {
-    return target.uri();
+    return target.text;
   }
 
   /** The same call with another query, for an API whose paths may hold a question mark. */
   public HttpCall withQuery(String query) {
     return new HttpCall(
-        request, Routes.TARGETS.build(rawPath() + "?" + query), pathValues, body, caller);
+        request, new Target(rawPath() + "?" + query), pathValues, body, caller);
   }
 
   /** The segment that matched {@code {name}} in the route. */
@@ -154,18 +153,11 @@ public final class HttpCall {
 
   /** All query parameters, in the order they were sent. */
   public Map<String, List<String>> parameters() {
-    try {
-      return target.parameters();
-    } catch (IllegalArgumentException e) {
-      throw HttpError.badRequest("the query is not well formed: " + e.getMessage());
-    }
+    return target.parameters();
   }
 
   public Optional<String> query(String name) {
-    List<String> values = parameters().get(name);
-    if (values == null) return Optional.empty();
-    if (values.size() > 1) throw HttpError.badRequest("give " + name + " only once");
-    return Optional.of(values.getFirst());
+    return Optional.ofNullable(target.value(name));
   }
 
   /** A whole-number parameter between two inclusive bounds. */

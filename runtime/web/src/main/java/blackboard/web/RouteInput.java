@@ -32,11 +32,13 @@ public final class RouteInput {
   private static final int LONGEST_EMPTY_BODY = 16;
 
   private final List<String> names;
+  private final Set<String> known;
   private final Query query;
   private final boolean body;
 
   private RouteInput(List<String> names, Query query, boolean body) {
     this.names = names;
+    this.known = Set.copyOf(names);
     this.query = query;
     this.body = body;
   }
@@ -59,18 +61,14 @@ public final class RouteInput {
           call.rawPath() + " takes no body; parameters belong in the URL, as in ?name=value");
     }
     if (query == Query.UNCHECKED) return;
-    for (var parameter : call.parameters().entrySet()) {
-      String name = parameter.getKey();
-      if (query == Query.LISTED_NAMES && !names.contains(name)) {
+    call.target.forEachName(name -> {
+      if (query == Query.LISTED_NAMES && !known.contains(name)) {
         throw HttpError.badRequest(
             "%s has no parameter '%s'; it takes %s"
                 .formatted(
                     call.rawPath(), name, names.isEmpty() ? "none" : String.join(", ", names)));
       }
-      if (parameter.getValue().size() > 1) {
-        throw HttpError.badRequest("give " + name + " only once");
-      }
-    }
+    });
   }
 
   private static boolean isEmpty(byte[] body) {

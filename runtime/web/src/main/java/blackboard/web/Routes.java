@@ -4,7 +4,6 @@ import blackboard.wire.access.Need;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -41,12 +40,6 @@ public final class Routes {
   private record Route(HttpMethod method, List<String> segments, Handler handler) {}
 
   private static final System.Logger LOG = System.getLogger(Routes.class.getName());
-
-  /**
-   * By default a semicolon would end a value, and parameters after the 1,024th would be dropped.
-   */
-  static final QueryStringDecoder.Builder TARGETS =
-      QueryStringDecoder.builder().semicolonIsNormalChar(true).maxParams(Integer.MAX_VALUE);
 
   private static final Pattern UNESCAPED = Pattern.compile("[\\x80-\\xff]");
   private static final Pattern ESCAPED = Pattern.compile("(?:%[89a-fA-F]\\p{XDigit})++");
@@ -150,7 +143,7 @@ public final class Routes {
 
   /** A stranger may send no body, which would take the room of those who have tokens. */
   boolean needsNoToken(HttpRequest head) {
-    return (origins.isPreflight(head) || openPaths.contains(TARGETS.build(head.uri()).rawPath()))
+    return (origins.isPreflight(head) || openPaths.contains(new Target(head.uri()).path))
         && HttpUtil.getContentLength(head, 0L) == 0
         && !HttpUtil.isTransferEncodingChunked(head);
   }
@@ -183,8 +176,8 @@ public final class Routes {
 
   private CompletableFuture<Response> dispatch(
       HttpRequest request, byte[] body, HttpCall.Caller caller) {
-    QueryStringDecoder target = TARGETS.build(checkedText(escapeBytes(request.uri())));
-    String path = target.rawPath();
+    var target = new Target(checkedText(escapeBytes(request.uri())));
+    String path = target.path;
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     Handler plain = method.equals(HttpMethod.GET) ? plainGets.get(path) : null;
