@@ -87,6 +87,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
+  /** Those of the last request, if it was admitted and asked for nothing special. */
+  private @Nullable HttpHeaders admittedHeaders;
+
+  private @Nullable IdleStateHandler stalls;
+
   /** Whether the client holds its body back until it is told to go on. */
   private boolean owesContinue;
 
@@ -108,11 +113,6 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private long messages;
   private long repliedNanos = System.nanoTime();
   private boolean moving;
-  private boolean isPutOff;
-  private @Nullable HttpHeaders admittedHeaders;
-  private @Nullable IdleStateHandler stalls;
-  private ChannelHandlerContext encoder;
-  static final boolean COHORT = Integer.getInteger("cohort", 16) > 1;
   private boolean hasPipelined;
   private boolean looksAgain;
 
@@ -146,11 +146,6 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     this.room = room;
   }
 
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    encoder = context.pipeline().context(HttpResponseEncoder.class);
-  }
-
   /** Its timers cost each read and write, so they start only once something could stall. */
   private IdleStateHandler watchStalls(ChannelHandlerContext context) {
     if (stalls == null) {
@@ -164,7 +159,6 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
       messages++;
-      if (isPutOff) advance(context);
       if (closing) return;
       if (message instanceof FullHttpRequest head && isRepeat(head)) {
         guest.busy();
@@ -182,7 +176,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   /** Only its target sets it apart from the last request, so nothing else is judged again. */
-  @SuppressWarnings("ReferenceEquality") // The decoder shares equal headers.
+  @SuppressWarnings("ReferenceEquality") // The decoder shares them among GETs with no body.
   private boolean isRepeat(FullHttpRequest head) {
     return head.headers() == admittedHeaders && depth() == 0 && guard.admitsAgain(routes);
   }
@@ -210,7 +204,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       refuse(context, head, refusal, !asksFirst);
       return;
     }
-    if (!asksFirst && HttpUtil.isKeepAlive(head) && head.method().equals(HttpMethod.GET)) admittedHeaders = head.headers();
+    if (!asksFirst && HttpUtil.isKeepAlive(head)) admittedHeaders = head.headers();
     request = head;
     owesContinue = asksFirst;
     sayContinue(context);
@@ -343,11 +337,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     waiting.add(exchange);
     if (!exchange.onlyReads()) waitingChanges++;
     closing |= !exchange.keepAlive;
-    if (COHORT && depth() == 1 && exchange.onlyReads()) {
-      isPutOff = true;
-    } else {
-      advance(context);
-    }
+    advance(context);
   }
 
   private Exchange dequeue(ArrayDeque<Exchange> from) {
@@ -358,7 +348,6 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** Writes the replies that are ready, and starts the requests whose turn has come. */
   private void advance(ChannelHandlerContext context) {
-    isPutOff = false;
     writeReady(context);
     while (isNextDue(context.channel()) && mayStart(waiting.getFirst())) {
       start(context, waiting.removeFirst());
@@ -378,7 +367,6 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void endInput(ChannelHandlerContext context) {
     if (hasInputEnded) return;
-    if (isPutOff) advance(context);
     watchStalls(context);
     presence.noteHangUp();
     hasInputEnded = true;
@@ -508,11 +496,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private void writeUnwatched(
+  private static void writeUnwatched(
       ChannelHandlerContext context, HttpRequest request, Response reply) {
     var _ =
         PlainReplies.isPlain(request, reply)
-            ? encoder.write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
+            ? context.pipeline().context(HttpResponseEncoder.class).write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
             : context.write(HttpRules.reply(request, reply, true), context.voidPromise());
   }
 
@@ -620,13 +608,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (request != null) watchStalls(context);
-    if (isPutOff) {
-      awaited++;
-      Cohort.join(new Cohort.Member() {
-        public void answer() { if (isPutOff) advance(context); }
-        public void send() { awaited--; flush(context); }
-      }, context.executor());
-    } else flush(context);
+    flush(context);
   }
 
   private void flush(ChannelHandlerContext context) {

@@ -13,6 +13,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -311,6 +312,7 @@ class WebServerTest {
     String cut = request("POST /write", part + "?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));
     assertThat(room).hasValue(MAX_BODY - part.length());
+    assertThat(channel.pipeline().get(IdleStateHandler.class)).isNotNull();
     channel.pipeline().fireUserEventTriggered(IdleStateEvent.READER_IDLE_STATE_EVENT);
     assertThat(channel.<FullHttpResponse>readOutbound().status().code()).isEqualTo(408);
     assertThat(room).hasValue(MAX_BODY);
