@@ -629,8 +629,8 @@ components:
     stale:
       name: stale
       in: query
-      description: Do not wait for the writes acknowledged before this request.
-      schema: { type: string, enum: [ok] }
+      description: With `ok`, do not wait for the writes acknowledged before this request. The default is `no`, unless the service has `--stale ok`.
+      schema: { type: string, enum: ["ok", "no"] }
     min_run:
       name: min_run
       in: query

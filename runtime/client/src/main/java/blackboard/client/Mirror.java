@@ -7,6 +7,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.context.CallContext;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.mirror.LateRows;
+import blackboard.client.mirror.SharedWaits;
 import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
@@ -71,6 +72,7 @@ public final class Mirror implements AutoCloseable {
   private final long startNanos;
   private final Deadlines deadlines;
   private final Executor waking;
+  private final SharedWaits<MirrorView> freshWaits;
   private final AtomicBoolean stepping = new AtomicBoolean();
   private final AtomicBoolean evicting = new AtomicBoolean();
   private final AtomicReference<@Nullable CompletableFuture<Reply.Version>> nextFresh =
@@ -98,6 +100,7 @@ public final class Mirror implements AutoCloseable {
     this.oldViews = new OldViews(maxBytes / 3);
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
+    this.freshWaits = new SharedWaits<>(this::awaitFresh, this::pause, open.client.network::nanos);
     this.tables =
         IntStream.range(0, bindings.size())
             .mapToObj(i -> new MirrorTable(this, i, open, bindings.get(i)))
@@ -240,6 +243,15 @@ public final class Mirror implements AutoCloseable {
 
   /** A view that covers every write acknowledged before this call. */
   public CompletableFuture<MirrorView> fresh(Duration wait) {
+    return fresh(wait, waking);
+  }
+
+  /** The same, completed by the given executor. Work that it does at once holds up other callers. */
+  public CompletableFuture<MirrorView> fresh(Duration wait, Executor completing) {
+    return freshWaits.await(wait, completing);
+  }
+
+  private CompletableFuture<MirrorView> awaitFresh(Duration wait) {
     var result = new CompletableFuture<MirrorView>();
     var setback = new AtomicReference<String>("");
     askUntilDone(result, setback);
@@ -259,13 +271,13 @@ public final class Mirror implements AutoCloseable {
             waiter.completeExceptionally(failure);
           } else if (!waiter.isDone()) {
             setback.set(" (" + failure.getMessage() + ")");
-            Futures.then(pause(), waiter, _ -> askUntilDone(waiter, setback));
+            Futures.then(pause(RETRY_MILLIS), waiter, _ -> askUntilDone(waiter, setback));
           }
         });
   }
 
-  private CompletableFuture<Boolean> pause() {
-    return open.client.onLoop(() -> open.partitions.pause(RETRY_MILLIS));
+  private CompletableFuture<Boolean> pause(long millis) {
+    return open.client.onLoop(() -> open.partitions.pause(millis));
   }
 
   /** Callers share a request for as long as it has not been sent. */
@@ -459,7 +471,7 @@ public final class Mirror implements AutoCloseable {
     } else if (failure instanceof BlackboardException) {
       trouble = " (" + failure.getMessage() + ")";
       release();
-      Futures.when(pause(), _ -> again.run(), worse -> stumble(worse, again));
+      Futures.when(pause(RETRY_MILLIS), _ -> again.run(), worse -> stumble(worse, again));
     } else {
       // Readers must not go on with a view that has silently stopped following.
       end(new Refused(Reason.UNAVAILABLE, "the mirror failed: " + failure));

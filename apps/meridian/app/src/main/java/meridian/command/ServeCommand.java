@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import meridian.graph.BadInputException;
 import meridian.service.Region;
 import meridian.service.Service;
+import meridian.service.Staleness;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,6 +58,12 @@ public final class ServeCommand implements Callable<Integer> {
       description =
           "Refuse a flood of traffic once answers trail it by this. Default: ${DEFAULT-VALUE}.")
   private long maxLag = Service.Options.USUAL_MAX_LAG.toSeconds();
+
+  @Option(
+      names = "--stale",
+      paramLabel = "ok|no",
+      description = "The parameter stale, for requests that lack it. Default: no.")
+  private Staleness staleness = Staleness.NO;
 
   @Option(
       names = "--token-lease",
@@ -143,7 +150,8 @@ public final class ServeCommand implements Callable<Integer> {
             cluster.credentials(),
             region(),
             allowedOrigins(),
-            Duration.ofSeconds(Flags.within("--token-lease", tokenLease, 10, MOST_LEASE_SECONDS)));
+            Duration.ofSeconds(Flags.within("--token-lease", tokenLease, 10, MOST_LEASE_SECONDS)),
+            staleness);
     options.credentials().ifPresent(it -> it.reportTo(log));
     Fatal.arm("meridian");
     var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);

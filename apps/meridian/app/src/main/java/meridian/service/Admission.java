@@ -41,6 +41,7 @@ final class Admission {
   private final CompletionException crowdedInLine = new CompletionException(crowded);
 
   private final Account memory;
+  private final Staleness usual;
   private final Charge forCluster;
   private final Charge forRows;
   private final AtomicInteger waiting = new AtomicInteger();
@@ -50,6 +51,11 @@ final class Admission {
       ThreadLocal.withInitial(() -> new LookupLine(System::nanoTime));
 
   Admission(Account memory) {
+    this(memory, Staleness.NO);
+  }
+
+  Admission(Account memory, Staleness usual) {
+    this.usual = usual;
     this.memory = memory;
     forCluster = memory.open(Use.REPLIES);
     forRows = memory.open(Use.REPLIES);
@@ -115,11 +121,16 @@ final class Admission {
 
   /** Starts a lookup, in its turn among its thread's. */
   <T> CompletableFuture<T> admit(HttpCall call, Supplier<CompletableFuture<T>> lookup) {
+    return inTurn(call, () -> start(call, lookup));
+  }
+
+  /** Lookups that have waited for one run take turns again, since they all go on at once. */
+  <T> CompletableFuture<T> inTurn(HttpCall call, Supplier<CompletableFuture<T>> work) {
     LookupLine line = lines.get();
-    if (!call.isOnItsThread() || line.hasTurn(call.executor())) return start(call, lookup);
+    if (!call.isOnItsThread() || line.hasTurn(call.executor())) return work.get();
     var turn = new CompletableFuture<Boolean>();
     line.join(new Turn(call, turn, crowdedInLine), call.afterNextRound());
-    return turn.thenCompose(_ -> start(call, lookup));
+    return turn.thenCompose(_ -> work.get());
   }
 
   private record Turn(HttpCall call, CompletableFuture<Boolean> come, Throwable refusal)
@@ -147,7 +158,7 @@ final class Admission {
   }
 
   private <T> CompletableFuture<T> start(HttpCall call, Supplier<CompletableFuture<T>> request) {
-    boolean atOnce = call.query("stale").isPresent() && call.query("min_run").isEmpty();
+    boolean atOnce = usual.askedBy(call) == Staleness.OK && call.query("min_run").isEmpty();
     Charge charge = atOnce ? forRows : forCluster;
     long inputBytes = inputBytes(call);
     if (!atOnce) requireRoom(charge);

@@ -3,7 +3,6 @@ package meridian.service;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
-import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -13,13 +12,9 @@ record Freshness(boolean stale, OptionalLong least, Duration patience) {
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
 
-  static Freshness of(HttpCall call) {
-    String stale = call.query("stale").orElse(null);
-    if (stale != null && !stale.equals("ok")) {
-      throw HttpError.badRequest("stale must be ok, or left out");
-    }
+  static Freshness of(HttpCall call, Staleness usual) {
     return new Freshness(
-        stale != null,
+        usual.askedBy(call) == Staleness.OK,
         call.number("min_run", 0, Long.MAX_VALUE),
         Duration.ofMillis(
             call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS)));
@@ -33,7 +28,7 @@ record Freshness(boolean stale, OptionalLong least, Duration patience) {
     if (stale) {
       return call.whileConnected(mirror.atLeast(least.orElse(0), patience));
     }
-    CompletableFuture<MirrorView> fresh = call.whileConnected(mirror.fresh(patience));
+    CompletableFuture<MirrorView> fresh = call.whileConnected(mirror.fresh(patience, Runnable::run));
     return least.isEmpty()
         ? fresh
         : fresh.thenCombine(

@@ -63,6 +63,7 @@ public final class Service implements AutoCloseable {
    * @param credentials for TLS and the token, which any host but a loopback address needs
    * @param region the part of the map to hold, if not all
    * @param origins the other sites whose pages may make lookups
+   * @param staleness for reads that do not say
    */
   public record Options(
       String host,
@@ -75,7 +76,8 @@ public final class Service implements AutoCloseable {
       Optional<Credentials> credentials,
       Optional<Region> region,
       AllowedOrigins origins,
-      Duration tokenLease) {
+      Duration tokenLease,
+      Staleness staleness) {
     public static final Duration USUAL_TOKEN_LEASE = Duration.ofHours(1);
     public static final Duration USUAL_MAX_LAG = Duration.ofSeconds(3);
 
@@ -92,7 +94,8 @@ public final class Service implements AutoCloseable {
           Optional.empty(),
           Optional.empty(),
           AllowedOrigins.NONE,
-          USUAL_TOKEN_LEASE);
+          USUAL_TOKEN_LEASE,
+          Staleness.NO);
     }
 
     public static long usualCacheBytes() {

@@ -131,7 +131,7 @@ final class SpaceLink implements AutoCloseable {
     clock = ClusterClock.of(cluster.client());
     rulesUpgrade = new RulesUpgrade(cluster, log);
     cache = memory.open(Use.TUPLES);
-    admission = new Admission(memory);
+    admission = new Admission(memory, options.staleness());
     this.preparation = preparation;
     searchers = new Searchers(options.threads(), admission);
     Region region = options.region().orElse(null);
@@ -466,10 +466,14 @@ final class SpaceLink implements AutoCloseable {
     return regions == null ? own : regions.latest();
   }
 
+  Freshness freshness(HttpCall call) {
+    return Freshness.of(call, options.staleness());
+  }
+
   /** The run that a lookup's stale, min_run and wait_ms ask for. */
   CompletableFuture<MirrorView> view(HttpCall call) {
     Mirror mirror = opened().mirror();
-    Freshness wanted = Freshness.of(call);
+    Freshness wanted = freshness(call);
     Duration forEachFetch =
         Duration.ofMillis(Math.max(wanted.patience().toMillis(), LEAST_FETCH_MILLIS));
     if (wanted.takesAnyRun()) {
@@ -520,7 +524,10 @@ final class SpaceLink implements AutoCloseable {
           CompletableFuture<MirrorView> view = view(call);
           return view.isDone()
               ? start.apply(view.join())
-              : view.thenComposeAsync(start, VIRTUAL_THREADS);
+              : view.thenComposeAsync(
+                  // Its turn may be long in coming, and only the latest view keeps all its rows.
+                  due -> admission.inTurn(call, () -> start.apply(latest().within(due.patience()))),
+                  call.executor());
         });
   }
 

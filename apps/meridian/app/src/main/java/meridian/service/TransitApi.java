@@ -67,7 +67,7 @@ final class TransitApi implements AutoCloseable {
 
   private CompletableFuture<Response> journeys(HttpCall call) {
     var request = new JourneyRequest(call);
-    Freshness wanted = Freshness.of(call);
+    Freshness wanted = roads.freshness(call);
     journeyCount.increment();
     return roads.admit(
         call,

@@ -272,7 +272,8 @@ class OsrmTest {
             usual.credentials(),
             Optional.of(Region.parse(part, Optional.empty(), 0)),
             usual.origins(),
-            Service.Options.USUAL_TOKEN_LEASE);
+            Service.Options.USUAL_TOKEN_LEASE,
+            usual.staleness());
     return new Service(node.client(), "grid", options, _ -> {});
   }
 
@@ -359,7 +360,7 @@ class OsrmTest {
           /route/v1/driving/polyline(cBc) > InvalidQuery
           /route/v1/driving/0,0;0,0?steps=yes > InvalidQuery
           /route/v1/driving/0,0;0,0?stops=true > InvalidQuery
-          /route/v1/driving/0,0;0,0?stale=no > InvalidQuery
+          /route/v1/driving/0,0;0,0?stale=yes > InvalidQuery
           /route/v1/driving/0,0 > InvalidOptions
           /route/v1/driving/0,0;0,0?bearings=0,10 > InvalidOptions
           /route/v1/driving/0,0;0,0?bearings=361,10; > InvalidOptions

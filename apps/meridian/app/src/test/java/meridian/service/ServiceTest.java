@@ -2,6 +2,8 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Blackboard;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -41,6 +43,7 @@ class ServiceTest {
 
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static Shell shell;
+  private static Path cluster;
   private static URI one;
   private static URI other;
 
@@ -49,6 +52,7 @@ class ServiceTest {
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
     shell = new Shell(folder);
+    cluster = folder.resolve("c");
     shell.write("g.gr", GRAPH);
     shell.write("g.co", "v 1 0 0\nv 2 1000 0\nv 3 2000 0\nv 4 3000 0\nv 5 4000 0\nv 6 0 9000\n");
     shell.write("o.csv", "origin,vertex,limit\nnear,1,200\nboth,1,\nboth,4,\nfree,1,\n");
@@ -248,6 +252,45 @@ class ServiceTest {
       assertThat(status.path("run").asLong()).isGreaterThanOrEqualTo(run);
       assertThat(status.path("failed_tasks").asLong()).isZero();
     }
+  }
+
+  /** The callers share their waits, each of which must still cover its last caller's write. */
+  @Test
+  void aCrowdsFreshLookupsSeeEveryWriteBeforeThem() {
+    List<CompletableFuture<?>> lookups = new ArrayList<>();
+    for (int weight = 1; weight <= 30; weight++) {
+      post("1,2," + weight);
+      int least = weight;
+      for (int i = 0; i < 10; i++) {
+        lookups.add(
+            CompletableFuture.runAsync(
+                () ->
+                    assertThat(get(other, "/v1/route?from=1&to=2").json().path("time").asInt())
+                        .isBetween(least, 30),
+                Thread::startVirtualThread));
+      }
+    }
+    lookups.forEach(CompletableFuture::join);
+  }
+
+  /** A paused rule keeps the run of a write from ending. */
+  @Test
+  void aServiceMayBeStaleByDefault() throws IOException {
+    URI lax = shell.serve("--threads 2 --stale ok").url();
+    String trip = "/v1/route?from=1&to=2";
+    assertThat(get(lax, trip + "&stale=no").json().path("time").asInt()).isEqualTo(100);
+    try (var client = Blackboard.connect(cluster.toString())) {
+      client.pauseRule("meridian", "repair cell", true);
+      try {
+        post("1,2,7");
+        assertThat(get(lax, trip).json().path("time").asInt()).isEqualTo(100);
+        assertError(get(lax, trip + "&stale=no&wait_ms=200"), 503, "fresh");
+        assertError(get(other, trip + "&wait_ms=200"), 503, "fresh");
+      } finally {
+        client.pauseRule("meridian", "repair cell", false);
+      }
+    }
+    assertThat(get(lax, trip + "&stale=no").json().path("time").asInt()).isEqualTo(7);
   }
 
   @Test
