@@ -246,7 +246,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void enqueue(
       ChannelHandlerContext context, HttpRequest head, byte[] whole, boolean keepAlive) {
-    HttpCall.Caller caller = caller(context);
+    HttpCall.Caller caller = caller(context, head);
     enqueue(
         context,
         new Exchange(head, whole.length, caller, keepAlive, () -> answer(head, whole, caller)));
@@ -263,14 +263,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         : routes.answer(head, whole, caller);
   }
 
-  private HttpCall.Caller caller(ChannelHandlerContext context) {
+  private HttpCall.Caller caller(ChannelHandlerContext context, HttpRequest head) {
     return new HttpCall.Caller(
         secure,
         guard.grant(),
         context.channel(),
         context.executor(),
         presence,
-        presence.arrival(),
+        presence.arrival(HttpRules.onlyReads(head)),
         new CompletableFuture<>(),
         new CompletableFuture<>(),
         new AtomicReference<>(),
@@ -317,7 +317,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     room.addAndGet(takeBody().length);
     boolean keepAlive = canSkipBody && HttpUtil.isKeepAlive(head);
     Response reply = routes.amended(head, error).response(capacity);
-    enqueue(context, new Exchange(head, 0, caller(context), keepAlive, reply::now));
+    enqueue(context, new Exchange(head, 0, caller(context, head), keepAlive, reply::now));
   }
 
   /** How many requests have been read, and have no reply yet. */

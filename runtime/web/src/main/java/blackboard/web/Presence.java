@@ -37,7 +37,7 @@ final class Presence extends ChannelInboundHandlerAdapter {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A request's last byte came between these times. */
-  record Arrival(long earliestNanos, long readNanos) {}
+  record Arrival(long earliestNanos, long readNanos, boolean onlyReads) {}
 
   private final Inbox inbox;
   private final ProcessFreezes pauses;
@@ -46,10 +46,14 @@ final class Presence extends ChannelInboundHandlerAdapter {
   /** No hang-up had come by this time. */
   private long seenNanos;
 
+  /** The socket was found empty at this time, so not even the sending side had been closed. */
+  private long openNanos;
+
   /** Replies have flowed until this time, with no long gap since the client was seen. */
   private long flowedNanos;
 
   private long hungUpNanos = NEVER;
+  private boolean isClosed;
 
   /** The request that any hang-up gives up, however prompt. */
   private @Nullable Arrival needsClient;
@@ -71,20 +75,24 @@ final class Presence extends ChannelInboundHandlerAdapter {
     seenNanos = inbox.emptyNanos();
     earliestNanos = seenNanos;
     flowedNanos = seenNanos;
+    openNanos = seenNanos;
   }
 
   /** Dates the request that has just been read. */
-  synchronized Arrival arrival() {
-    return new Arrival(Math.min(earliestNanos, backlogSinceNanos), clock.getAsLong());
+  synchronized Arrival arrival(boolean onlyReads) {
+    return new Arrival(Math.min(earliestNanos, backlogSinceNanos), clock.getAsLong(), onlyReads);
   }
 
-  /** Whether the client has hung up, and may have waited for this request's reply before that. */
+  /**
+   * Whether the client has hung up, and may have waited for this request's reply before that. A
+   * read can overwrite nothing, so for that it must be known to have waited, or to have left.
+   */
   synchronized boolean hasGivenUp(Arrival request) {
-    return hungUpNanos != NEVER
-        && (request == needsClient
-            || hungUpNanos - request.readNanos > NO_WAIT_NANOS
-            || (hungUpNanos - request.earliestNanos > PROMPT_NANOS
-                && isLongAgo(request.earliestNanos)));
+    if (hungUpNanos == NEVER) return false;
+    if (request == needsClient) return true;
+    if (request.onlyReads) return isClosed || openNanos - request.readNanos > NO_WAIT_NANOS;
+    return hungUpNanos - request.readNanos > NO_WAIT_NANOS
+        || (hungUpNanos - request.earliestNanos > PROMPT_NANOS && isLongAgo(request.earliestNanos));
   }
 
   /** A client that has closed only its sending side cannot be told from one that has left. */
@@ -151,6 +159,7 @@ final class Presence extends ChannelInboundHandlerAdapter {
   private synchronized long seenNanos() {
     if (inbox.quietNanos() > (awaitsBacklog() ? BACKLOG_QUIET_NANOS : 0)) {
       seenNanos = Math.max(seenNanos, inbox.emptyNanos());
+      if (hungUpNanos == NEVER) openNanos = inbox.emptyNanos();
     }
     return seenNanos;
   }
@@ -164,10 +173,16 @@ final class Presence extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     // Unlike channelInactive, this runs within the round that has read the hang-up.
-    var _ = context.channel().closeFuture().addListener(_ -> noteHangUp());
+    var _ = context.channel().closeFuture().addListener(_ -> noteClosed());
+  }
+
+  private synchronized void noteClosed() {
+    noteHangUp();
+    isClosed = true;
   }
 
   synchronized void noteHangUp() {
+    var _ = seenNanos();
     hungUpNanos = Math.min(hungUpNanos, clock.getAsLong());
   }
 

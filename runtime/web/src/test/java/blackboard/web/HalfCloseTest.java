@@ -37,7 +37,9 @@ class HalfCloseTest {
 
   private final AtomicInteger changes = new AtomicInteger();
   private final CompletableFuture<Void> asked = new CompletableFuture<>();
+  private final CompletableFuture<HttpCall> waiting = new CompletableFuture<>();
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+  private final CompletableFuture<Void> halfClosed = new CompletableFuture<>();
   private volatile long nowNanos = 1;
   private String token = "";
   private WebServer.Threads threads;
@@ -51,13 +53,23 @@ class HalfCloseTest {
   private CompletableFuture<Response> never(HttpCall call) {
     call.onAbandoned(() -> abandoned.complete(null));
     asked.complete(null);
+    waiting.complete(call);
     return new CompletableFuture<>();
+  }
+
+  private CompletableFuture<Response> holdingTheThread(HttpCall call) {
+    asked.complete(null);
+    halfClosed.join();
+    nowNanos = SECONDS.toNanos(1);
+    return call.whileConnected(later("held"));
   }
 
   private Socket connect() throws Exception {
     Routes routes =
         new Routes()
             .get("/read", Need.ANY_TOKEN, call -> call.whileConnected(later("read")))
+            .get("/held", Need.ANY_TOKEN, this::holdingTheThread)
+            .get("/wait", Need.ANY_TOKEN, this::never)
             .get("/large", Need.ANY_TOKEN, _ -> Response.json("x".repeat(20 << 20) + "end").now())
             .post("/write", Need.ANY_TOKEN, _ -> later("change " + changes.incrementAndGet()))
             .post("/wait", Need.ANY_TOKEN, this::never)
@@ -140,6 +152,34 @@ class HalfCloseTest {
       assertThat(halfCloseAndRead(client)).startsWith("HTTP/1.1 408").contains("hung_up");
       assertThat(abandoned).isDone();
       assertThat(changes).hasValue(0);
+    }
+  }
+
+  @Test
+  void readsAreAnsweredHoweverLateTheServerFindsTheHangUp() throws Exception {
+    try (Socket client = connect()) {
+      send(client, "GET /held", "GET /read");
+      asked.get();
+      client.shutdownOutput();
+      halfClosed.complete(null);
+
+      assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
+          .containsSubsequence("HTTP/1.1 200", "held", "HTTP/1.1 200", "read");
+    }
+  }
+
+  @Test
+  void aReadThatIsKnownToHaveWaitedIsGivenUp() throws Exception {
+    try (Socket client = connect()) {
+      send(client, "GET /wait");
+      HttpCall call = waiting.get();
+      nowNanos = SECONDS.toNanos(1);
+      for (int round = 0; round < 3; round++) {
+        CompletableFuture.runAsync(() -> {}, call.afterNextRound()).get();
+      }
+
+      assertThat(halfCloseAndRead(client)).startsWith("HTTP/1.1 408");
+      assertThat(abandoned).isDone();
     }
   }
 
