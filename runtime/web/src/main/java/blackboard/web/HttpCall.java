@@ -130,7 +130,7 @@ public final class HttpCall {
 
   /** The path as it was sent, without the query. */
   public String rawPath() {
-    return target.path;
+    return target.path();
   }
 
   /** The path and the query, as they were sent. */

@@ -143,7 +143,7 @@ public final class Routes {
 
   /** A stranger may send no body, which would take the room of those who have tokens. */
   boolean needsNoToken(HttpRequest head) {
-    return (origins.isPreflight(head) || openPaths.contains(new Target(head.uri()).path))
+    return (origins.isPreflight(head) || openPaths.contains(new Target(head.uri()).path()))
         && HttpUtil.getContentLength(head, 0L) == 0
         && !HttpUtil.isTransferEncodingChunked(head);
   }
@@ -177,7 +177,7 @@ public final class Routes {
   private CompletableFuture<Response> dispatch(
       HttpRequest request, byte[] body, HttpCall.Caller caller) {
     var target = new Target(checkedText(escapeBytes(request.uri())));
-    String path = target.path;
+    String path = target.path();
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     Handler plain = method.equals(HttpMethod.GET) ? plainGets.get(path) : null;

@@ -20,8 +20,11 @@ final class Target {
 
   private static final int MOST_PLAIN_PAIRS = 8;
 
+  /** A request that waits would hold the parts of a long one twice. */
+  private static final int LONGEST_PLAIN_TEXT = 1024;
+
   final String text;
-  final String path;
+  private final int pathEnd;
 
   /** Names and values by turns, with no name twice. Null if the query is not that plain. */
   private final String @Nullable [] pairs;
@@ -31,12 +34,12 @@ final class Target {
   Target(String text) {
     this.text = text;
     int query = text.indexOf('?');
-    boolean isPlain = text.indexOf('%') < 0 && text.indexOf('+') < 0 && text.indexOf('#') < 0;
+    boolean isPlain = text.length() <= LONGEST_PLAIN_TEXT && text.indexOf('%') < 0 && text.indexOf('+') < 0 && text.indexOf('#') < 0;
     if (isPlain) {
-      path = query < 0 ? text : text.substring(0, query);
-      pairs = cut(text, query < 0 ? text.length() : query + 1);
+      pathEnd = query < 0 ? text.length() : query;
+      pairs = cut(text, pathEnd + 1);
     } else {
-      path = DECODERS.build(text).rawPath();
+      pathEnd = DECODERS.build(text).rawPath().length();
       pairs = null;
     }
   }
@@ -62,6 +65,10 @@ final class Target {
       if (pairs[i].equals(name)) return pairs[i + 1];
     }
     return null;
+  }
+
+  String path() {
+    return text.substring(0, pathEnd);
   }
 
   /** In the order in which they were sent. */

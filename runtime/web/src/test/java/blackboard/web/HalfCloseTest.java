@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Clients that close their sending side and go on reading. The server's clock stands still, so a
  * hang-up is as prompt on a busy machine as on an idle one.
  */
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class HalfCloseTest {
@@ -174,13 +174,18 @@ class HalfCloseTest {
       send(client, "GET /wait");
       HttpCall call = waiting.get();
       nowNanos = SECONDS.toNanos(1);
-      for (int round = 0; round < 3; round++) {
-        CompletableFuture.runAsync(() -> {}, call.afterNextRound()).get();
-      }
+      var swept = new CompletableFuture<Void>();
+      call.executor().execute(() -> afterRounds(3, call, swept));
+      swept.get();
 
       assertThat(halfCloseAndRead(client)).startsWith("HTTP/1.1 408");
       assertThat(abandoned).isDone();
     }
+  }
+
+  private static void afterRounds(int count, HttpCall call, CompletableFuture<Void> done) {
+    if (count == 0) done.complete(null);
+    else call.afterNextRound().execute(() -> afterRounds(count - 1, call, done));
   }
 
   @Test

@@ -28,7 +28,7 @@ class TargetTest {
   private static void compare(String text) {
     var netty = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(text);
     var target = new Target(text);
-    assertThat(target.path).as(text).isEqualTo(netty.rawPath());
+    assertThat(target.path()).as(text).isEqualTo(netty.rawPath());
     assertThat(target.value("absent")).isNull();
     List<String> names = new ArrayList<>();
     if (netty.parameters().values().stream().anyMatch(values -> values.size() > 1)) {
