@@ -246,7 +246,9 @@ public final class Mirror implements AutoCloseable {
     return fresh(wait, waking);
   }
 
-  /** The same, completed by the given executor. Work that it does at once holds up other callers. */
+  /**
+   * The same, completed by the given executor. Work that it does at once holds up other callers.
+   */
   public CompletableFuture<MirrorView> fresh(Duration wait, Executor completing) {
     return freshWaits.await(wait, completing);
   }

@@ -500,7 +500,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       ChannelHandlerContext context, HttpRequest request, Response reply) {
     var _ =
         PlainReplies.isPlain(request, reply)
-            ? context.pipeline().context(HttpResponseEncoder.class).write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
+            ? context
+                .pipeline()
+                .context(HttpResponseEncoder.class)
+                .write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
             : context.write(HttpRules.reply(request, reply, true), context.voidPromise());
   }
 

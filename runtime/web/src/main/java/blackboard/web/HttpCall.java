@@ -140,8 +140,7 @@ public final class HttpCall {
 
   /** The same call with another query, for an API whose paths may hold a question mark. */
   public HttpCall withQuery(String query) {
-    return new HttpCall(
-        request, new Target(rawPath() + "?" + query), pathValues, body, caller);
+    return new HttpCall(request, new Target(rawPath() + "?" + query), pathValues, body, caller);
   }
 
   /** The segment that matched {@code {name}} in the route. */

@@ -34,7 +34,11 @@ final class Target {
   Target(String text) {
     this.text = text;
     int query = text.indexOf('?');
-    boolean isPlain = text.length() <= LONGEST_PLAIN_TEXT && text.indexOf('%') < 0 && text.indexOf('+') < 0 && text.indexOf('#') < 0;
+    boolean isPlain =
+        text.length() <= LONGEST_PLAIN_TEXT
+            && text.indexOf('%') < 0
+            && text.indexOf('+') < 0
+            && text.indexOf('#') < 0;
     if (isPlain) {
       pathEnd = query < 0 ? text.length() : query;
       pairs = cut(text, pathEnd + 1);

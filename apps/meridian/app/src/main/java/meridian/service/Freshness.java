@@ -28,7 +28,8 @@ record Freshness(boolean stale, OptionalLong least, Duration patience) {
     if (stale) {
       return call.whileConnected(mirror.atLeast(least.orElse(0), patience));
     }
-    CompletableFuture<MirrorView> fresh = call.whileConnected(mirror.fresh(patience, Runnable::run));
+    CompletableFuture<MirrorView> fresh =
+        call.whileConnected(mirror.fresh(patience, Runnable::run));
     return least.isEmpty()
         ? fresh
         : fresh.thenCombine(

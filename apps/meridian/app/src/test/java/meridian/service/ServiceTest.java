@@ -3,7 +3,6 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Blackboard;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -12,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.bench.CommandedCluster;
 import org.junit.jupiter.api.AfterAll;

@@ -50,7 +50,9 @@ public final class SharedWaits<V> {
     this.nanos = nanos;
   }
 
-  /** The result is completed by that executor. A wait ends once all of its callers have cancelled. */
+  /**
+   * The result is completed by that executor. A wait ends once all of its callers have cancelled.
+   */
   public CompletableFuture<V> await(Duration limit, Executor waking) {
     Caller caller;
     long millis;
@@ -59,7 +61,8 @@ public final class SharedWaits<V> {
       caller = gathering.computeIfAbsent(limit, _ -> new Party()).add(waking);
       if (!isFirst) return caller;
       boolean isQuiet = waitCount < FEW_WAITS && lastPartySize <= FEW_WAITS;
-      millis = isQuiet ? 0 : Math.clamp(lastWaitMillis / GATHERING_PART, 1, LONGEST_GATHERING_MILLIS);
+      millis =
+          isQuiet ? 0 : Math.clamp(lastWaitMillis / GATHERING_PART, 1, LONGEST_GATHERING_MILLIS);
     }
     if (millis == 0) {
       setOut();
