@@ -243,6 +243,102 @@ class WorkingAheadTest {
   }
 
   @Test
+  void aChunkOfTheNextRunWaitsThoughItFillsItsChannel() {
+    Script script = script(true, BOTH);
+    Match<Takings> country = Match.of(Takings.class).at((long) COUNTRY);
+    String cursor = script.await(script.space.watch(country));
+    silenceSlowShop();
+    trade(script, BOTH);
+    trade(script, new Day(0, List.of(COUNTRY), 4000));
+    var _ = countryAtTheEnd(script);
+
+    assertThat(script.await(script.space.poll(cursor, Takings.class, Duration.ZERO)).tuples())
+        .extracting(Takings::coins)
+        .containsExactly(4L, 4004L);
+  }
+
+  @Test
+  void noTierGoesAheadOfACutThatHasNotPassed() {
+    Script script = script(true, BOTH);
+    var phases = new ArrayList<Phase>();
+    postman =
+        (from, mail) -> {
+          phases.add(mail.phase());
+          return from == 1 ? List.of() : List.of(mail);
+        };
+    var _ = script.space.write(BOTH);
+    script.runFor(2 * SECONDS);
+
+    assertThat(phases).anyMatch(Phase::isAdmitted).noneMatch(Phase::ahead);
+    assertThat(countryAtTheEnd(script).coins).isEqualTo(4);
+  }
+
+  record Audit(long town) {}
+
+  record Audited(long town, long run) {}
+
+  @Test
+  void aSealKeepsWhatWasDeferredBeforeIt() {
+    Program auditing =
+        rules -> {
+          var tiers = rules.inTiers(1, 1, 1, 1);
+          tiers.inAnyOrder();
+          var keys = tiers.across(PARTITIONS);
+          var coins = rules.bag(Coin.class, keys, Coin::place);
+          var audits = rules.bag(Audit.class, keys, Audit::town);
+          var audited = rules.bag(Audited.class, keys, Audited::town);
+          rules
+              .rule("pass on", coins)
+              .fire((coin, out) -> {
+                if (coin.place == QUICK_TOWN) out.emit(audits, new Audit(SLOW_TOWN));
+                else out.emit(coins, new Coin(coin.place + 2));
+              });
+          rules
+              .rule("audit", audits)
+              .stage(_ -> 1)
+              .fire((audit, out) -> out.emit(audited, new Audited(audit.town, out.run())));
+        };
+    var script = new Script(7, PARTITIONS, auditing, Limits.forHeap(1L << 30), this::tamper);
+    long first = script.await(script.space.write(new Coin(0))).version();
+    script.finish();
+    senders.clear();
+    // So the coordinator first hears of the audit after the seal.
+    postman =
+        (from, mail) ->
+            (from == SLOW_SHOP && !senders.contains(QUICK_TOWN))
+                    || (from == QUICK_TOWN && mail.phase().ahead())
+                ? List.of()
+                : List.of(mail);
+    long second = script.await(script.space.write(new Coin(0))).version();
+    script.finish();
+
+    assertThat(script.readAll(Audited.class))
+        .extracting(Audited::run)
+        .containsExactlyInAnyOrder(first, second);
+  }
+
+  @Test
+  void aSenderNamesAnAcknowledgedChunkForAsLongAsATierCanLag() {
+    Script script = script(true, BOTH);
+    var named = new ArrayList<Boolean>();
+    for (int run = 0; run < 12; run++) {
+      boolean[] isNamed = {false};
+      postman =
+          (from, mail) -> {
+            isNamed[0] |=
+                from == SLOW_SHOP
+                    && mail.message() instanceof Message.Progress(Signal.Answer answer)
+                    && answer.dues().contains(new Due(SLOW_SHOP, SLOW_TOWN, 1));
+            return List.of(mail);
+          };
+      trade(script, new Day(0, List.of(QUICK_SHOP), 1));
+      named.add(isNamed[0]);
+    }
+
+    assertThat(named).startsWith(true, true, true, true).endsWith(false);
+  }
+
+  @Test
   void noRuleMaySeeAllOfABag() {
     Program program =
         rules -> {
