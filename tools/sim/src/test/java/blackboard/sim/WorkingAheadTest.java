@@ -142,9 +142,12 @@ class WorkingAheadTest {
 
   @Test
   void anUnexpectedSenderCostsAnotherTaskOfTheSameRun() {
-    Script script = script(true, new Day(0, List.of(QUICK_SHOP), 1));
+    // With the last partition, the country's whole tier is done before its seal.
+    int last = PARTITIONS - 1;
+    Script script = script(true, new Day(0, List.of(QUICK_SHOP, last), 1));
     silenceSlowShop();
-    long run = script.await(script.space.write(BOTH)).version();
+    var day = new Day(0, List.of(QUICK_SHOP, SLOW_SHOP, last), 1);
+    long run = script.await(script.space.write(day)).version();
     var first = script.space.latestVersion(run, Duration.ofSeconds(20));
     script.runFor(2 * SECONDS);
 

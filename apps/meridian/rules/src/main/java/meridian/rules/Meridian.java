@@ -96,6 +96,8 @@ public final class Meridian extends MeridianProgram {
       Tiers tiers = rules.inTiers(blueprint.shareArray());
       parts = define(rules, Placing.in(tiers, rules, blueprint));
       tiers.joinWhile(parts.joiner());
+      // Any run may be joint, so no rule relies on the tiers' order. Paired tiers have stages.
+      if (!blueprint.isPaired()) tiers.inAnyOrder();
     } else {
       rules.inRuns();
       parts = define(rules, Placing.withoutTiers(rules, blueprint));
