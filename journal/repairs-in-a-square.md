@@ -34,11 +34,25 @@ The whole rule in `Survey`, on 2 million edges in runs of 1,500, side by side on
 | **And only its stale rows** | 45.2 | 59.7 | 129.1 | 21.9 |
 | The same with a square of 32 | 46.0 | | | 22.1 |
 
-The first row also has the [first form of patches](patches-in-columns.md), as have the others.
+All rows have the [first form of patches](patches-in-columns.md).
+
+## Large cells
+
+Cells of over 512 vertices at first stayed with `Dense`, whose bands and tiles had been built for them. A trial showed the square as fast even there, and three changes made it twice as fast.
+So `Dense` is deleted too; it is in history before "Eliminate every cell in a square". These are cells of a grid of 4 million edges, with all rows stale, in ms. Each kernel ran in turn with `Dense`:
+
+| Vertices | 300 to 399 | 600 to 699 | 900 to 999 | 1,300 to 1,399 |
+|---|--:|--:|--:|--:|
+| The first kernel, and `Dense` | 0.66, 1.02 | 4.3, 6.3 | 20.6, 21.5 | 48, 53 |
+| Two vectors in each pass over the rows | 0.60, 1.05 | 3.9, 6.7 | 15.7, 22.0 | 43, 51 |
+| And passing over columns that no pivot reaches | 0.50, 0.91 | 2.9, 5.6 | 11.0, 20.1 | 26, 37 |
+| **And eight panels over a strip of columns at a time** | 0.54, 0.93 | 2.8, 5.6 | 8.8, 19.8 | 19, 38 |
+
+The last two columns have two cells and one. Where `WideRepair` takes over was chosen against `Dense`, and should now be later. That needs a capture of the top, and was not done.
 
 ## What failed, and what was not built
 
-- The first kernel was one method with small helpers, and took **six times** as long as the old code. The compiler stopped inlining, and made an object of each vector. It is now two methods without helpers, and `KernelGarbageTest` covers it.
+- The first kernel was one method with small helpers, and took **six times** as long as the old code. The compiler stopped inlining, and made an object of each vector. It is now small methods without helpers, and `KernelGarbageTest` covers it.
 - Following single arcs all the way up was estimated, and not built. A leaf's task changes some 55 pairs of arcs. Each needs its lower triangles searched for and its upper ones checked, about 350 ns, which is 20 µs for what the square does in 8.
-- A cell of over 512 vertices stays with `Dense`. Four pivots at a time would read its matrix from beyond the second cache too often.
+- **The guess that large cells need the old layout was wrong;** see below.
 - The kernel's largest cost is its stores, which straddle cache lines, since Java cannot align an array.

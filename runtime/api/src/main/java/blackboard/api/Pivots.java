@@ -1,171 +1,66 @@
 package blackboard.api;
 
-import static jdk.incubator.vector.VectorOperators.UMIN;
-
-import java.util.stream.IntStream;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorSpecies;
-
 /**
- * The work of {@link Vectors#minPlusEliminate}. Pivots go four at a time, so that each later row is
- * loaded and stored once for four of them.
- *
- * <p>A pivot's row is first extended by what the later pivots of the four reach from it. A later
- * row then needs only its own four elements as they were, and no step waits for another.
+ * The work of {@link Vectors#minPlusEliminate}. Pivots go in {@link Panel}s of four. In a matrix
+ * that outgrows the cache, several panels pass over one strip of columns before any goes on.
  */
 final class Pivots {
-  private static final int NEVER = Integer.MAX_VALUE;
-  private static final int PANEL = 4;
-  private static final int MOST_LANES = 64;
+  private static final int MOST_CACHED_SIZE = 256;
+  private static final int PANELS_AT_ONCE = 8;
+  private static final int PLAIN_ROWS_AT_ONCE = 32;
 
-  /** A listed row is where it starts, and its element in each pivot's column. */
-  private static final int LISTED = 1 + PANEL;
+  private Pivots() {}
 
-  private final int[] matrix;
-  private final int size;
-  private final int[] listed;
-  private int listedEnd;
-
-  /** One vector of each pivot's row, with nothing in its own column or before. */
-  private final int[] onward = new int[PANEL * MOST_LANES];
-
-  // The pivots. If fewer are left, the last is taken again, which changes nothing.
-  private int p0;
-  private int p1;
-  private int p2;
-  private int p3;
-
-  Pivots(int[] matrix, int size) {
-    this.matrix = matrix;
-    this.size = size;
-    listed = new int[LISTED * size];
-  }
-
-  void eliminate(int pivots, boolean inRegisters) {
-    if (!inRegisters || size < InRegisters.LANES) {
-      eliminatePlainly(pivots);
-      return;
+  static void eliminateInRegisters(int[] matrix, int size, int pivots) {
+    Panel[] panels = new Panel[size <= MOST_CACHED_SIZE ? 1 : PANELS_AT_ONCE];
+    for (int i = 0; i < panels.length; i++) {
+      panels[i] = new Panel(matrix, size);
     }
-    for (p0 = 0; p0 < pivots; p0 += PANEL) {
-      p1 = Math.min(p0 + 1, pivots - 1);
-      p2 = Math.min(p0 + 2, pivots - 1);
-      p3 = Math.min(p0 + 3, pivots - 1);
-      eliminateAmongPivots();
-      listRows();
-      // The last stretch may overlap the one before: a minimum can be taken twice.
-      for (int column = p0 + 1; column < size; column += InRegisters.LANES) {
-        InRegisters.settle(this, Math.min(column, size - InRegisters.LANES));
-        InRegisters.lower(this, Math.min(column, size - InRegisters.LANES));
+    for (int first = 0; first < pivots; ) {
+      // Later panels depend on their own columns, so those come first.
+      int near = panels.length == 1 ? size : Math.min(size, first + panels.length * Panel.PIVOTS);
+      int count = 0;
+      for (; count < panels.length && first < pivots; count++, first += Panel.PIVOTS) {
+        panels[count].begin(first, pivots - 1);
+        panels[count].apply(first + 1, near);
+      }
+      for (int column = near; column < size; column += Panel.STRIP) {
+        for (int i = 0; i < count; i++) {
+          panels[i].apply(column, Math.min(size, column + Panel.STRIP));
+        }
       }
     }
   }
 
-  private void eliminatePlainly(int pivots) {
-    int[] pivot = new int[size];
-    for (int k = 0; k < pivots; k++) {
-      int[] row = new int[size - k - 1];
-      System.arraycopy(matrix, k * size + k + 1, pivot, 0, row.length);
-      for (int i = k + 1; i < size; i++) {
-        if (at(i, k) != NEVER) {
-          System.arraycopy(matrix, i * size + k + 1, row, 0, row.length);
-          lower(row, at(i, k), pivot);
-          System.arraycopy(row, 0, matrix, i * size + k + 1, row.length);
+  /** Some rows at a time become arrays of their own, and each pivot's row is copied once for all. */
+  static void eliminatePlainly(int[] matrix, int size, int pivots) {
+    int[][] rows = new int[Math.min(PLAIN_ROWS_AT_ONCE, size)][size];
+    int[] copy = new int[size];
+    for (int first = 0; first < size; first += rows.length) {
+      int count = Math.min(rows.length, size - first);
+      for (int i = 0; i < count; i++) {
+        System.arraycopy(matrix, (first + i) * size, rows[i], 0, size);
+      }
+      for (int k = 0; k < Math.min(pivots, first + count); k++) {
+        if (k < first) {
+          System.arraycopy(matrix, k * size + k, copy, k, size - k);
         }
+        for (int i = Math.max(0, k + 1 - first); i < count; i++) {
+          lower(rows[i], k, k < first ? copy : rows[k - first]);
+        }
+      }
+      for (int i = 0; i < count; i++) {
+        System.arraycopy(rows[i], 0, matrix, (first + i) * size, size);
       }
     }
   }
 
   /** The compiler makes vectors of a loop only if all its arrays have the same index. */
-  private static void lower(int[] row, int addend, int[] pivot) {
-    for (int j = 0; j < row.length; j++) {
-      row[j] = Math.min(row[j] - addend, pivot[j]) + addend;
-    }
-  }
-
-  private int at(int row, int column) {
-    return matrix[row * size + column];
-  }
-
-  private void eliminateAmongPivots() {
-    for (int k = p0; k < p3; k++) {
-      for (int i = k + 1; i <= p3; i++) {
-        for (int j = k + 1; j <= p3; j++) {
-          matrix[i * size + j] = (int) Math.min(at(i, j), (long) at(i, k) + at(k, j));
-        }
-      }
-    }
-  }
-
-  /** Lists the later rows that reach a pivot. A branch for that could not be foreseen. */
-  private void listRows() {
-    int end = 0;
-    for (int start = (p3 + 1) * size, limit = size * size; start < limit; start += size) {
-      int a0 = matrix[start + p0];
-      int a1 = matrix[start + p1];
-      int a2 = matrix[start + p2];
-      int a3 = matrix[start + p3];
-      listed[end] = start;
-      listed[end + 1] = a0;
-      listed[end + 2] = a1;
-      listed[end + 3] = a2;
-      listed[end + 4] = a3;
-      end += (((a0 & a1 & a2 & a3) - NEVER) >> 31) & LISTED;
-    }
-    listedEnd = end;
-  }
-
-  /** Loaded only if the JVM has the module. */
-  private static final class InRegisters {
-    private static final VectorSpecies<Integer> INT = IntVector.SPECIES_PREFERRED;
-    static final int LANES = INT.length();
-    private static final IntVector NO_BITS = IntVector.zero(INT);
-
-    /** A vector from here blanks out the columns that a pivot must leave alone. */
-    private static final int[] NEVER_THEN_NOTHING =
-        IntStream.range(0, 2 * LANES).map(lane -> lane < LANES ? NEVER : 0).toArray();
-
-    /** Settles the pivots' own rows in the columns of one vector. */
-    static void settle(Pivots of, int column) {
-      int[] matrix = of.matrix;
-      for (int t = 0; t < PANEL; t++) {
-        int pivot = Math.min(of.p0 + t, of.p3);
-        int start = pivot * of.size;
-        IntVector row = IntVector.fromArray(INT, matrix, start + column);
-        for (int earlier = 0; earlier < pivot - of.p0; earlier++) {
-          row =
-              IntVector.fromArray(INT, of.onward, earlier * LANES)
-                  .add(matrix[start + of.p0 + earlier])
-                  .lanewise(UMIN, row);
-        }
-        NO_BITS.or(row).intoArray(matrix, start + column);
-        IntVector.fromArray(
-                INT, NEVER_THEN_NOTHING, LANES - Math.clamp(pivot + 1 - column, 0, LANES))
-            .or(row)
-            .intoArray(of.onward, t * LANES);
-      }
-    }
-
-    /** Applies the pivots to the listed rows, in those columns. */
-    static void lower(Pivots of, int column) {
-      int[] matrix = of.matrix;
-      IntVector q3 = IntVector.fromArray(INT, of.onward, 3 * LANES);
-      IntVector q2 = IntVector.fromArray(INT, of.onward, 2 * LANES);
-      q2 = q3.add(of.at(of.p2, of.p3)).lanewise(UMIN, q2);
-      IntVector q1 = IntVector.fromArray(INT, of.onward, LANES);
-      q1 = q3.add(of.at(of.p1, of.p3)).lanewise(UMIN, q1);
-      q1 = q2.add(of.at(of.p1, of.p2)).lanewise(UMIN, q1);
-      IntVector q0 = IntVector.fromArray(INT, of.onward, 0);
-      q0 = q3.add(of.at(of.p0, of.p3)).lanewise(UMIN, q0);
-      q0 = q2.add(of.at(of.p0, of.p2)).lanewise(UMIN, q0);
-      q0 = q1.add(of.at(of.p0, of.p1)).lanewise(UMIN, q0);
-      int[] listed = of.listed;
-      for (int i = 0, end = of.listedEnd; i != end; i += LISTED) {
-        int at = listed[i] + column;
-        IntVector one = q0.add(listed[i + 1]).lanewise(UMIN, q1.add(listed[i + 2]));
-        IntVector other = q2.add(listed[i + 3]).lanewise(UMIN, q3.add(listed[i + 4]));
-        IntVector.fromArray(INT, matrix, at)
-            .lanewise(UMIN, one.lanewise(UMIN, other))
-            .intoArray(matrix, at);
+  private static void lower(int[] row, int k, int[] pivot) {
+    int addend = row[k];
+    if (addend != Integer.MAX_VALUE) {
+      for (int j = k + 1; j < row.length; j++) {
+        row[j] = Math.min(row[j] - addend, pivot[j]) + addend;
       }
     }
   }

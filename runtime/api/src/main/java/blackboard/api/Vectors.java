@@ -94,7 +94,11 @@ public final class Vectors {
   public static void minPlusEliminate(int[] matrix, int size, int pivots) {
     Objects.checkFromToIndex(0, pivots, size);
     Objects.checkFromToIndex(0, (long) size * size, matrix.length);
-    new Pivots(matrix, size).eliminate(pivots, IN_REGISTERS);
+    if (IN_REGISTERS && size >= Registers.INTS) {
+      Pivots.eliminateInRegisters(matrix, size, pivots);
+    } else {
+      Pivots.eliminatePlainly(matrix, size, pivots);
+    }
   }
 
   /**

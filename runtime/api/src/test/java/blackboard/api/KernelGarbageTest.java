@@ -54,11 +54,14 @@ class KernelGarbageTest {
     }
     assertThat(bytes).isLessThan(CALLS);
 
-    var pivots = new Pivots(ints, 31);
+    int[] square = IntStream.range(0, 50 * 50).toArray();
+    var panel = new Panel(square, 50);
     for (int round = 0; round < 2; round++) {
       bytes = -threads.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < CALLS; i++) {
-        pivots.eliminate(6, true);
+        panel.begin(0, 3);
+        panel.apply(1, 48);
+        panel.apply(48, 50);
       }
       bytes += threads.getCurrentThreadAllocatedBytes();
     }

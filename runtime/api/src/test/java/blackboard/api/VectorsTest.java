@@ -46,7 +46,7 @@ class VectorsTest {
       checkMatrices(random, random.nextInt(12), random.nextInt(most), random.nextInt(most));
     }
     for (int round = 0; round < 1500; round++) {
-      int size = random.nextInt(70);
+      int size = round % 100 == 0 ? random.nextInt(250, 330) : random.nextInt(70);
       checkElimination(random, size, random.nextInt(size + 1));
     }
     checkMatrices(random, 32, 32, 200);
@@ -101,7 +101,7 @@ class VectorsTest {
   }
 
   private static void checkElimination(Random random, int size, int pivots) {
-    int sparseness = random.nextInt(1, 20);
+    int sparseness = random.nextInt(1, size + 2);
     int shift = random.nextInt(3);
     int[] matrix = random.ints((long) size * size + 20).map(it -> time(it) >> shift).toArray();
     Arrays.setAll(matrix, i -> random.nextInt(sparseness) == 0 ? matrix[i] : Integer.MAX_VALUE);

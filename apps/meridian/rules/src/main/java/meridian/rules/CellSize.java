@@ -117,7 +117,7 @@ public record CellSize(
     long real =
         Math.min(after.own + after.boundary, Math.max(own + boundary, MOST_JOINED_VERTICES));
     long side = Math.min(real + after.sources, Order.MAX_VERTICES);
-    long matrices = after.places == 0 ? 0 : Math.min(side * side, Dense.mostElements(real, times));
+    long matrices = after.places == 0 ? 0 : Math.min(side * side, Square.mostElements(real, times));
     // Its times are in the worksheet, in the matrices' results and in the rows that it stores. Its
     // clique is sent too, and the old weights and the old shape stay decoded beside the new.
     long heldTimes = 3 * times + after.cliqueEntries() + 2 * arcs;

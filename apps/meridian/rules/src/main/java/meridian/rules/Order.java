@@ -13,7 +13,7 @@ final class Order {
   /** At 16 bytes each when times are wide, this many arcs fill half of the largest tuple. */
   private static final long MAX_ARCS = 1 << 20;
 
-  /** About 30 ms of work for {@link Dense}. */
+  /** About 15 ms of work for a {@link Square}. */
   static final long MAX_TRIANGLES = 150_000_000;
 
   /** A closed cell that new edges widen may grow to this, since opening it slows lookups. */

@@ -11,10 +11,19 @@ import blackboard.api.Vectors;
  * sum of two is then finite. Otherwise it gives up, having changed nothing.
  */
 final class Square {
-  static final int NEVER = Integer.MAX_VALUE;
+  private static final int NEVER = Integer.MAX_VALUE;
 
-  /** A larger matrix outgrows a core's cache, and is for {@link Dense}. */
-  private static final int MOST_VERTICES = 512;
+  /** It pays if one row in so many is stale at the start, since each makes others stale. */
+  private static final int STALE_SHARE = 128;
+
+  /** The matrix may have this many elements for each time that the cell stores, and some more. */
+  private static final int MAX_SPREAD = 12;
+
+  private static final int SMALL_ELEMENTS = 1 << 14;
+  private static final int SOURCE_ELEMENTS = 1 << 19;
+
+  /** Rows of a multiple of this would compete for a few sets of the cache. */
+  private static final int AWKWARD_SIDE = 128;
 
   private final Worksheet sheet;
   private final Shape shape;
@@ -23,9 +32,27 @@ final class Square {
   private final int side;
   private final int[] times;
 
-  /** The limit follows the boundary's, so that tests of small graphs reach it. */
-  static boolean suits(Shape shape) {
-    return shape.vertices().length <= MOST_VERTICES && !Dense.outgrowsCache(shape);
+  /** Whether a cell has children, and enough arcs to be held as a matrix. */
+  static boolean fits(Shape shape) {
+    long size = shape.vertices().length;
+    return shape.children().cells().length > 0
+        && size * size <= mostElements(shape.real(), 2L * shape.arcCount() + shape.cliqueSize());
+  }
+
+  /**
+   * For a cell with so many vertices that are not sources, and so many times. No route ends at a
+   * source, so many of those would fill the matrix, and the heap, with columns of nothing.
+   */
+  static long mostElements(long real, long times) {
+    return Math.min(MAX_SPREAD * times + SMALL_ELEMENTS, 2 * real * real + SOURCE_ELEMENTS);
+  }
+
+  static boolean suits(Shape shape, boolean[] stale) {
+    int count = 0;
+    for (boolean row : stale) {
+      count += row ? 1 : 0;
+    }
+    return fits(shape) && count * STALE_SHARE >= stale.length;
   }
 
   Square(Worksheet sheet, Room room, int first) {
@@ -33,7 +60,8 @@ final class Square {
     this.room = room;
     this.first = first;
     shape = sheet.shape;
-    side = shape.vertices().length - first;
+    int vertices = shape.vertices().length - first;
+    side = vertices % AWKWARD_SIDE == 0 ? vertices + 1 : vertices;
     times = room.filled(side * side, NEVER);
   }
 
@@ -159,7 +187,7 @@ final class Square {
     int[] clique = room.filled(shape.cliqueSize(), 0);
     int own = shape.own();
     int columns = shape.real() - own;
-    for (int row = own; row < first + side; row++) {
+    for (int row = own; row < shape.vertices().length; row++) {
       times[place(row, row)] = NEVER;
       System.arraycopy(times, place(row, own), clique, (row - own) * columns, columns);
     }

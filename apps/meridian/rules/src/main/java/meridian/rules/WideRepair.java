@@ -20,11 +20,13 @@ import java.util.Optional;
  * <p>It is exact while all times stay below 2^30. Otherwise it gives up, having changed nothing.
  */
 final class WideRepair {
-  /** A cell with fewer vertices fits a core's cache, where {@link Dense} is as fast or faster. */
+  /** A cell with fewer vertices fits a core's cache, where a {@link Square} is as fast or faster. */
   private static final int LEAST_VERTICES = 600;
 
   /** So is one with few arcs, if its children change one entry for so many of its times. */
   private static final int MUCH_CHANGED_SHARE = 10;
+
+  private static final int FEW_ARCS = 300_000;
 
   /** A cell's arrays, where they are stored. */
   record Stored(
@@ -57,12 +59,13 @@ final class WideRepair {
 
   /** The limit follows the boundary's, so that tests of small graphs reach it. */
   static boolean suits(Shape shape, long changedEntries) {
+    long widest = shape.site().widestBoundary();
     boolean changesMuch =
         MUCH_CHANGED_SHARE * changedEntries > 2L * shape.arcCount() + shape.cliqueSize();
     return shape.vertices().length
             >= Math.min(LEAST_VERTICES, shape.site().widestBoundary() * 3 / 4)
-        && Dense.fits(shape)
-        && (!changesMuch || Dense.outgrowsCache(shape))
+        && Square.fits(shape)
+        && (!changesMuch || shape.arcCount() >= Math.min(FEW_ARCS, widest * widest / 2))
         && Math.max(shape.arcCount(), shape.cliqueSize()) <= Shifts.MOST_TIMES;
   }
 

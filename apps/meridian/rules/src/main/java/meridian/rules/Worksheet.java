@@ -11,6 +11,9 @@ final class Worksheet {
   /** So many of a leaf's vertices go to a {@link Square}, or else its boundary alone. */
   private static final int LEAF_SQUARE = 48;
 
+  /** A larger leaf has many sources, which would fill the square with columns of nothing. */
+  private static final int MOST_LEAF_VERTICES = 512;
+
   final Shape shape;
   final int[] edges;
   final Marks changedUp;
@@ -45,13 +48,9 @@ final class Worksheet {
   void eliminate(boolean[] stale, Room room) {
     if (shape.children().cells().length == 0) {
       eliminateLeaf(stale, room);
-    } else if (!(isNarrow() && Dense.suits(shape, stale) && eliminatesWhole(room))) {
+    } else if (!(isNarrow() && Square.suits(shape, stale) && new Square(this, room, 0).run())) {
       new Elimination(this, stale).run(0, stale.length);
     }
-  }
-
-  private boolean eliminatesWhole(Room room) {
-    return Square.suits(shape) ? new Square(this, room, 0).run() : new Dense(this, room).run();
   }
 
   /**
@@ -63,7 +62,7 @@ final class Worksheet {
     var rows = new Elimination(this, stale);
     rows.run(0, sparse);
     if (rows.hasStaleFrom(sparse)
-        && !(isNarrow() && Square.suits(shape) && new Square(this, room, sparse).run())) {
+        && !(isNarrow() && stale.length <= MOST_LEAF_VERTICES && new Square(this, room, sparse).run())) {
       rows.run(sparse, stale.length);
     }
   }

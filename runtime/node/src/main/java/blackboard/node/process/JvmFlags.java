@@ -102,7 +102,7 @@ public final class JvmFlags {
       flags.add("-XX:CompileCommand=quiet");
       flags.add("-XX:CompileCommand=dontinline,blackboard.api.Registers::*");
       flags.add("-XX:CompileCommand=dontinline,blackboard.api.Tiles$InRegisters::*");
-      flags.add("-XX:CompileCommand=dontinline,blackboard.api.Pivots$InRegisters::*");
+      flags.add("-XX:CompileCommand=dontinline,blackboard.api.Panel::step*");
       // These run only while a program loads. With all that they call, they took the optimizing
       // compiler seconds, just when the program's first tasks needed it.
       flags.add("-XX:CompileCommand=MaxNodeLimit,blackboard.program.bytecode.*::*,5000");
