@@ -54,3 +54,17 @@ One run of `tools/storms.sh pace` on 32 quiet cores: 50 million edges with shuff
 
 Such lookups end the pace altogether, so it is worth 2.4 cores. They waited 142 ms at the median and 469 at p99, from a client in Python whose own queue is included.
 Once the load had ended, a closure showed after 15.8 ms at the median of 50, and 29.6 at p99. Its edge was one of a random street, so it need not have reached the root.
+
+## A pace that follows the load
+
+At 40,000 updates a second most of the nodes' time still went on repairing the same upper cells four times a second. A longer pace saves that, but at 200,000 a run takes half a second, and the same pace would miss the limit of 1 s.
+
+A row waits for its run and then for that to end. So the pace now keeps *the sum* within twice the program's figure: a run that takes longer than the pace shortens the wait by its excess, down to half.
+For that, runs that overlap are timed too. Short runs are two lengths apart, rising to four, since little is saved there. Meridian's figure rose from 250 to 400 ms.
+
+| The last run took, ms | 10 | 50 | 100 to 400 | 500 | 600 or more |
+|---|--:|--:|--:|--:|--:|
+| The next began after | 40 | 200 | 250 | 250 | 250 |
+| It now begins after | 22 | 150 | 400 | 300 | 200 |
+
+A second figure in the API, for the freshness that is wanted, would have let the pace be 500 ms at 40,000. It was not built, for about a tenth of the nodes' time.
