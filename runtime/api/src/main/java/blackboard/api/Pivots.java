@@ -32,7 +32,9 @@ final class Pivots {
     }
   }
 
-  /** Some rows at a time become arrays of their own, and each pivot's row is copied once for all. */
+  /**
+   * Some rows at a time become arrays of their own, and each pivot's row is copied once for all.
+   */
   static void eliminatePlainly(int[] matrix, int size, int pivots) {
     int[][] rows = new int[Math.min(PLAIN_ROWS_AT_ONCE, size)][size];
     int[] copy = new int[size];

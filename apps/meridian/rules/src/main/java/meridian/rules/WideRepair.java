@@ -20,7 +20,9 @@ import java.util.Optional;
  * <p>It is exact while all times stay below 2^30. Otherwise it gives up, having changed nothing.
  */
 final class WideRepair {
-  /** A cell with fewer vertices fits a core's cache, where a {@link Square} is as fast or faster. */
+  /**
+   * A cell with fewer vertices fits a core's cache, where a {@link Square} is as fast or faster.
+   */
   private static final int LEAST_VERTICES = 600;
 
   /** So is one with few arcs, if its children change one entry for so many of its times. */

@@ -62,7 +62,9 @@ final class Worksheet {
     var rows = new Elimination(this, stale);
     rows.run(0, sparse);
     if (rows.hasStaleFrom(sparse)
-        && !(isNarrow() && stale.length <= MOST_LEAF_VERTICES && new Square(this, room, sparse).run())) {
+        && !(isNarrow()
+            && stale.length <= MOST_LEAF_VERTICES
+            && new Square(this, room, sparse).run())) {
       rows.run(sparse, stale.length);
     }
   }
