@@ -24,8 +24,16 @@ If a limited run was a quarter smaller and did a fifth less in a second, shrinki
 
 ## Results
 
-In first runs with bursts of 15 to 20 s, the space saved 67,000 to 72,000 jobs a second in whole writes at offers of 70,000 to 350,000, and in runs 73,000 to 81,000. No write was saved in part,
-jobs took their usual time within 1.5 s of a burst's end, and the quiet space's p99 was 77 to 238 ms.
+`tools/overload/run.sh` ran once for each row, with three nodes on four reserved cores of a busy machine. Bursts lasted 60 s, and writes had a timeout of 2 s. Rates are thousands of jobs a second, of 50 tasks each.
+
+| Space and heap | Offered | Saved in whole writes | Saved in part | A job, s at p50 | Usual again after, s | Quiet space's p99, ms |
+|---|---|---|--:|---|---|---|
+| Free-running, 1 GB | 83, 208, 417 | 64, 69, 66 | 0 | 2.9, 3.8, 3.9 | 1.0, 3.0, 2.5 | 98, 95, 85 |
+| Free-running, 3 GB | 114, 284, 568 | 67, 63, 68 | 0 | 3.2, 4.0, 4.5 | 0, 0, 0 | 85, 79, 90 |
+| In runs, 1 GB | 73, 181, 363 | 58, 71, 78 | 0 | 5.6, 6.1, 6.2 | 3.5, 1.0, 0.5 | 206, 150, 154 |
+
+The offers were 2, 5 and 10 times what a closed loop had carried in the cluster's first 35 s. The nodes were still compiling then, so against what they saved later the largest offers are 6, 8 and 5 times. "Usual" comes from the first calm phase, and is as generous: its p95 was 0.5, 2.0 and 1.8 s.
+A job took 0.3 to 0.6 s in calm phases, and 0.6 to 1.4 s in runs. The quiet space lost nothing. In the second row three writes were refused in the first calm phase, during a stall that was not traced.
 
 The main job is no slower. It ran at 160,000 updates and 40,000 lookups a second on 10 million edges and 32 cores, with a second at five times the updates and a killed node, three times each in turn. Nothing failed or was refused.
 
@@ -42,10 +50,12 @@ The ranges overlap, so this shows no gain either.
 - **Weigh the queue as a batch begins.** In the simulator, with slow workers, what had arrived since the last batch counted as delay although one batch finished it all. It is now weighed as the batch ends.
 - **Let 250 triggers a second through, whatever the delay.** That was twice the simulated cluster's capacity, and would be for any rule of 10 ms. The trickle now follows the tasks that fire.
 - **The trickle need not pass the count that follows the heap.** Two million timers that fell due together passed that count, and a lone write waited 6 s for them. They are in memory already, and each write is charged for its own, so the trickle now passes while tasks fire.
+- **A new leader may start with a fixed allowance for a run.** It was 65,536 triggers. A door takes that in a third of a second at the main job's largest size, so each handover could have held writes back. That was found by reckoning. A leader now has no limit until its first run shows a pace.
 - **Capacity is what a large batch gets.** Batches of 100,000 or 300,000 jobs, each awaited, did 35,000 to 37,000 a second, half of what the admitted overload did. The benchmark measures a closed loop.
 
 ## What it misses
 
-- Most refusals come within a few milliseconds, but some only after half the timeout. Jobs that were let in together end together, so room comes in waves, and a write that looked hopeful can miss one.
+- Most refusals come within a few milliseconds, but some only after half the timeout. Jobs that were let in together end together, so room comes in waves, and a write that looked hopeful can miss one. The median was under 5 ms in eight bursts of nine, and the p95 always 1 s.
+- The same waves refuse up to 35 writes, which is 2 s of them, after the load has dropped.
 - A write that sets out before the first leader has said that it is behind can still be saved in part, if its timeout is under 5 s.
 - The free 4,096 tasks are minutes of work if each takes 50 ms. They are there because a space is also used as a durable queue.

@@ -61,7 +61,7 @@ public class Offer {
 
   public static void main(String[] args) throws InterruptedException {
     var offer = new Offer(args[0]);
-    long measured = offer.measureCapacity();
+    long measured = offer.measureCapacity(4, 8, 8, 16, 32);
     long capacity = Long.parseLong(args[1]) > 0 ? Long.parseLong(args[1]) : measured;
     IO.println("Carried %,d jobs a second in a closed loop; offers are times %,d.".formatted(measured, capacity));
     int rest = Integer.parseInt(args[4]);
@@ -70,20 +70,22 @@ public class Offer {
       phases.add(offer.offer(Double.parseDouble(times), capacity, Integer.parseInt(args[3])));
       phases.add(offer.offer(0.5, capacity, rest));
     }
-    Thread.sleep(Duration.ofSeconds(5));
+    // By now the nodes' code is compiled, which takes a minute on so few cores.
+    long peak = Math.max(measured, offer.measureCapacity(8, 16, 32));
+    IO.println("At the end it carried %,d, which counts as its peak.".formatted(peak));
     double usual = quantile(phases.getFirst().heavy.stream().map(Probe::took), 0.95);
     IO.println(
         "times  saved/s  of peak  partly  refused  in ms: p50   p95  job s: p50   p95  usual after"
             + "  quiet ms: p50   p99  lost");
-    phases.forEach(phase -> IO.println(row(phase, measured, usual)));
+    phases.forEach(phase -> IO.println(row(phase, peak, usual)));
     System.exit(0);
   }
 
   /** The best rate of a closed loop, in which a batch begins as another ends. It also warms up. */
-  long measureCapacity() throws InterruptedException {
+  long measureCapacity(int... widths) throws InterruptedException {
     int batch = 4000;
     double best = 0;
-    for (int width : new int[] {4, 8, 8, 16, 32}) {
+    for (int width : widths) {
       var open = new Semaphore(width);
       long jobs = 0;
       double began = now();

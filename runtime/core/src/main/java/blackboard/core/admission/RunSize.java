@@ -14,8 +14,8 @@ final class RunSize implements Workload {
   /** A partition that has fired nothing for so long is waiting, and not working. */
   private static final long IDLE_MILLIS = 500;
 
-  /** Until a run has shown its pace, so many times the free triggers may wait. */
-  private static final int UNTRIED_TIMES = 4;
+  /** Until some run shows its pace. A new leader may find any load, and must not hold it back. */
+  private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
   /** A run with a smaller part of the free triggers says nothing about large ones. */
   private static final int TELLING_PART = 64;
@@ -33,7 +33,7 @@ final class RunSize implements Workload {
 
   private final long freeTriggers;
   private long targetMillis = TARGET_MILLIS;
-  private long allowed;
+  private long allowed = UNLIMITED;
   private long waiting;
 
   private Run last = new Run(0, 0);
@@ -47,7 +47,6 @@ final class RunSize implements Workload {
   /** The free ones may wait however slow they are. */
   RunSize(long freeTriggers) {
     this.freeTriggers = freeTriggers;
-    allowed = UNTRIED_TIMES * freeTriggers;
   }
 
   @Override
@@ -62,9 +61,8 @@ final class RunSize implements Workload {
       fired = figures.fired();
       firedMillis = nowMillis;
     }
-    if (last.triggers == 0 && isTelling() && workedMillis > targetMillis) {
-      allowed =
-          Math.clamp(new Run(running, workedMillis).doneIn(targetMillis), freeTriggers, allowed);
+    if (last.triggers == 0 && isTelling()) {
+      allowed = Math.max(freeTriggers, new Run(running, workedMillis).doneIn(targetMillis));
     }
   }
 
