@@ -24,9 +24,11 @@ public final class JsonBytes {
   }
 
   /** Appends ASCII text as it is. */
+  @SuppressWarnings("deprecation") // It is right for ASCII, and the only way that makes no copy.
   public JsonBytes raw(String text) {
     makeRoom(text.length());
-    for (int i = 0; i < text.length(); i++) bytes[size++] = (byte) text.charAt(i);
+    text.getBytes(0, text.length(), bytes, size);
+    size += text.length();
     return this;
   }
 
@@ -49,6 +51,12 @@ public final class JsonBytes {
     return index == 0 ? this : raw(',');
   }
 
+  /** Appends a comma, unless what came last opens the document, a bracket or a field. */
+  public JsonBytes beforeNext() {
+    int last = size == 0 ? '[' : bytes[size - 1];
+    return last == '[' || last == '{' || last == ':' ? this : raw(',');
+  }
+
   /** The value must not be {@link Long#MIN_VALUE}. */
   public JsonBytes number(long value) {
     makeRoom(LONGEST_NUMBER);
@@ -69,9 +77,14 @@ public final class JsonBytes {
     return decimal(count, 3, 1000);
   }
 
-  /** Appends a count of millionths as a decimal, with no needless zeros after the first place. */
+  /** Appends a count of millionths as a decimal. */
+  public JsonBytes sixPlaces(int count) {
+    return decimal(count, 6, 1_000_000);
+  }
+
+  /** The same, with no needless zeros after the first place. */
   public JsonBytes millionths(int count) {
-    decimal(count, 6, 1_000_000);
+    sixPlaces(count);
     while (bytes[size - 1] == '0' && bytes[size - 2] != '.') size--;
     return this;
   }

@@ -1,15 +1,16 @@
 package meridian.directions;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import meridian.directions.Turn.Road;
 import meridian.graph.Earth;
+import meridian.graph.Street;
 import meridian.index.position.Located;
 import meridian.index.position.Pose;
 import meridian.index.street.Junction;
 import meridian.index.street.StreetView;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the roads that a driver sees. Nodes that are {@linkplain Located#isTwinOf twins} are one.
@@ -35,7 +36,7 @@ record Lookout(StreetView streets) {
   /** Of several pieces that start at one spot, only the first has anything to see. */
   private static void goOn(List<Turn> turns, List<Piece> pieces) {
     Road road = turns.getLast().out();
-    pieces.forEach(piece -> turns.add(new Turn(piece.from(), road.behind(), road, List.of())));
+    for (Piece piece : pieces) turns.add(new Turn(piece.from(), road.behind(), road, List.of()));
   }
 
   /** The shortest part of a longer segment still has that one's bearing. */
@@ -56,7 +57,8 @@ record Lookout(StreetView streets) {
         arm == Junction.NO_ARM
             ? bearing(streets.spot(near), streets.spot(far))
             : junction.bearing(arm);
-    return new Road(piece.street(streets), near, far, bearing, true, false);
+    Street street = near == far ? piece.street(streets) : junction.street(arm);
+    return new Road(street, near, far, bearing, true, false);
   }
 
   private static int bearing(Located from, Located to) {
@@ -64,9 +66,9 @@ record Lookout(StreetView streets) {
   }
 
   private List<Road> others(Road in, Piece next, Road out) {
-    List<Road> roads = roadsAt(next.vertex(), in.far(), next.from().id(), true, new HashSet<>());
-    roads.removeIf(out::isAlong);
-    return roads;
+    var sight = new Sight(streets, out);
+    sight.look(next.vertex(), in.far(), next.from().id(), streets.junctionAt(next.vertex()), true);
+    return sight.roads;
   }
 
   boolean isOneWay(Road road) {
@@ -77,35 +79,55 @@ record Lookout(StreetView streets) {
 
   /** The roads at the far end of one's first segment, but for the way back. */
   List<Road> beyond(Road road) {
-    return roadsAt(Pose.ANY_COPY, road.near(), road.far(), true, new HashSet<>());
+    var sight = new Sight(streets, null);
+    sight.look(Pose.ANY_COPY, road.near(), road.far(), streets.junction(road.far()), true);
+    return sight.roads;
   }
 
-  private List<Road> roadsAt(long copy, long from, long node, boolean mayCome, Set<Long> twins) {
-    twins.add(node);
-    Junction junction = streets.junction(node);
-    List<Road> roads = new ArrayList<>();
-    for (int arm = 0; arm < junction.armCount(); arm++) {
-      long to = junction.neighbour(arm);
-      if (to == from || twins.contains(to)) {
-        continue;
-      }
-      boolean allowed =
-          mayCome
-              && junction.leadsOut(arm)
-              && (!junction.mayRestrictTurns() || streets.mayTurn(copy, from, node, to));
-      if (areTwins(node, to)) {
-        roads.addAll(roadsAt(Pose.ANY_COPY, node, to, allowed, twins));
-      } else {
-        roads.add(
-            new Road(
-                junction.street(arm),
-                node,
-                to,
-                junction.bearing(arm),
-                allowed,
-                junction.leadsIn(arm)));
+  /** Gathers the roads at a node and its twins. */
+  private static final class Sight {
+    final List<Road> roads = new ArrayList<>(0);
+    private final LongArrayList twins = new LongArrayList(2);
+    private final StreetView streets;
+
+    /** The route's own road, which is left out. Most nodes have no other. */
+    private final @Nullable Road taken;
+
+    Sight(StreetView streets, @Nullable Road taken) {
+      this.streets = streets;
+      this.taken = taken;
+    }
+
+    void look(long copy, long from, long node, Junction junction, boolean mayCome) {
+      twins.add(node);
+      Located here = streets.spotAt(junction.vertex());
+      for (int arm = 0; arm < junction.armCount(); arm++) {
+        long to = junction.neighbour(arm);
+        if (to == from || twins.contains(to)) {
+          continue;
+        }
+        long beyond = streets.beyond(junction, arm);
+        boolean isTwin = here.isTwinOf(streets.spotAt(beyond));
+        if (!isTwin && taken != null && taken.near() == node && taken.far() == to) {
+          continue;
+        }
+        boolean allowed =
+            mayCome
+                && junction.leadsOut(arm)
+                && (!junction.mayRestrictTurns() || streets.mayTurn(copy, from, junction, arm));
+        if (isTwin) {
+          look(Pose.ANY_COPY, node, to, streets.junctionAt(beyond), allowed);
+        } else {
+          roads.add(
+              new Road(
+                  junction.street(arm),
+                  node,
+                  to,
+                  junction.bearing(arm),
+                  allowed,
+                  junction.leadsIn(arm)));
+        }
       }
     }
-    return roads;
   }
 }

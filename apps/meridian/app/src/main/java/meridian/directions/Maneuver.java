@@ -1,6 +1,6 @@
 package meridian.directions;
 
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import meridian.directions.Turn.Road;
@@ -96,11 +96,8 @@ public record Maneuver(Type type, Side side) {
     Street before = turn.in().street();
     Street after = turn.out().street();
     boolean ahead = isAhead(turn.out(), turn);
-    List<Road> rivals =
-        turn.choices()
-            .filter(road -> !isDriveway(road.street(), before) || isLane(after))
-            .sorted(turn.straightestFirst())
-            .toList();
+    List<Road> rivals = new ArrayList<>(turn.others());
+    rivals.removeIf(road -> !road.allowed() || (isDriveway(road.street(), before) && !isLane(after)));
     if (ahead && before.is(Street.LINK) && isHighway(after) && !after.is(Street.LINK)) {
       Optional<Road> joined =
           turn.others().stream().filter(Road::feeds).max(turn.straightestFirst());
@@ -110,6 +107,7 @@ public record Maneuver(Type type, Side side) {
     }
     if (!rivals.isEmpty() && !before.is(Street.LINK) && isHighway(after) && after.is(Street.LINK)) {
       Type ramp = isHighway(before) ? Type.OFF_RAMP : Type.ON_RAMP;
+      rivals.sort(turn.straightestFirst());
       Road main =
           rivals.stream()
               .filter(road -> !road.street().is(Street.LINK))
@@ -122,14 +120,16 @@ public record Maneuver(Type type, Side side) {
 
   /** Nothing is said only if the route's road is plainly the way on, against every rival. */
   private static Optional<Maneuver> goingOn(Turn turn, List<Road> rivals) {
+    boolean isPlain = true;
+    for (Road rival : rivals) isPlain &= !misleads(rival, turn);
+    if (isPlain) {
+      return Optional.empty();
+    }
     List<Road> branches =
         rivals.stream().filter(road -> isAhead(road, turn) || isAsStraight(road, turn)).toList();
-    if (branches.stream().anyMatch(road -> misleads(road, turn))) {
-      return among(branches, Type.FORK, turn);
-    }
-    return rivals.stream().anyMatch(road -> misleads(road, turn))
-        ? of(Type.TURN, turn)
-        : Optional.empty();
+    return branches.stream().anyMatch(road -> misleads(road, turn))
+        ? among(branches, Type.FORK, turn)
+        : of(Type.TURN, turn);
   }
 
   private static Optional<Maneuver> atCorner(Turn turn, boolean hasRival) {
@@ -173,11 +173,9 @@ public record Maneuver(Type type, Side side) {
 
   /** A slip road counts for less than any street, and for more than a lane. */
   private static boolean isLesser(Street one, Street other) {
-    return Comparator.comparing(Maneuver::isLane)
-            .thenComparing(street -> street.is(Street.LINK))
-            .thenComparing(Street::kind)
-            .compare(one, other)
-        > 0;
+    if (isLane(one) != isLane(other)) return isLane(one);
+    if (one.is(Street.LINK) != other.is(Street.LINK)) return one.is(Street.LINK);
+    return one.kind().compareTo(other.kind()) > 0;
   }
 
   /** Nobody on a street takes a driveway for the way on. */

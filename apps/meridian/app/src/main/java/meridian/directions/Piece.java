@@ -23,7 +23,11 @@ import meridian.index.street.StreetView;
  * @param live whether its time comes from traffic
  */
 public record Piece(
-    Located from, Located to, long vertex, boolean atNode, long millis, boolean live) {
+    Located from, Located to, long vertex, boolean atNode, long millis, boolean live, double metres) {
+  private Piece(Located from, Located to, long vertex, boolean atNode, long millis, boolean live) {
+    this(from, to, vertex, atNode, millis, live, from.metresTo(to.longitude(), to.latitude()));
+  }
+
   /** Their times add up to the route's. A route that goes nowhere has one piece, of no length. */
   public static List<Piece> of(RoadIndex index, Drive drive) {
     long[] ids = drive.route().path();
@@ -123,10 +127,6 @@ public record Piece(
     return goesNowhere()
         ? streets.at(Snap.node(to.id()))
         : junction.street(junction.armAlong(to.id()));
-  }
-
-  public double metres() {
-    return from.metresTo(to.longitude(), to.latitude());
   }
 
   private boolean goesNowhere() {

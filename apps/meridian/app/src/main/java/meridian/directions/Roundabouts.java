@@ -12,7 +12,7 @@ import meridian.directions.Turn.Road;
 record Roundabouts(Lookout lookout) {
   /** Whether the car enters and leaves one at the same node. A road across the ring does not. */
   static boolean isTouched(Turn turn) {
-    if (turn.in().isRing() || turn.out().isRing()) {
+    if (turn.others().isEmpty() || turn.in().isRing() || turn.out().isRing()) {
       return false;
     }
     return wayRound(turn.others())
@@ -28,7 +28,10 @@ record Roundabouts(Lookout lookout) {
   }
 
   private static Optional<Road> wayRound(List<Road> roads) {
-    return roads.stream().filter(road -> road.allowed() && road.isRing()).findFirst();
+    for (Road road : roads) {
+      if (road.allowed() && road.isRing()) return Optional.of(road);
+    }
+    return Optional.empty();
   }
 
   /** Which exit, from 1, a car takes at the last of some turns on a roundabout. */

@@ -72,9 +72,11 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   public @Nullable Segment segment(long from, long to) {
     long tail = find(from);
     long head = find(to);
-    if (tail == UNKNOWN || head == UNKNOWN) {
-      return null;
-    }
+    return tail == UNKNOWN || head == UNKNOWN ? null : segmentBetween(tail, head);
+  }
+
+  /** The same by the nodes' own vertices. */
+  public Segment segmentBetween(long tail, long head) {
     if (!isMap()) {
       return Segment.single(tail, head);
     }

@@ -31,9 +31,9 @@ enum Annotation {
   }
 
   void write(Reply reply, List<Piece> leg) {
-    reply.json.writeArrayPropertyStart(key);
+    reply.name(key).open('[');
     if (this == NODES) {
-      reply.json.writeNumber(leg.getFirst().from().id());
+      reply.number(leg.getFirst().from().id());
     }
     for (Piece piece : leg) {
       switch (this) {
@@ -41,14 +41,14 @@ enum Annotation {
         case DISTANCE -> reply.thousandths(piece.metres());
         case SPEED ->
             reply.tenths(piece.millis() == 0 ? 0 : piece.metres() * 1000 / (double) piece.millis());
-        case DATASOURCES -> reply.json.writeNumber(piece.live() ? 1 : 0);
-        case NODES -> reply.json.writeNumber(piece.to().id());
+        case DATASOURCES -> reply.number(piece.live() ? 1 : 0);
+        case NODES -> reply.number(piece.to().id());
       }
     }
-    reply.json.writeEndArray();
+    reply.close(']');
     if (this == DATASOURCES) {
-      reply.json.writeName("metadata");
-      reply.object(() -> reply.array("datasource_names", SOURCES, reply.json::writeString));
+      reply.name("metadata");
+      reply.object(() -> reply.array("datasource_names", SOURCES, reply::word));
     }
   }
 }

@@ -18,13 +18,13 @@ enum Geometry {
   private static final double PIXELS = 1000;
 
   void write(Reply reply, List<Located> line) {
-    reply.json.writeName("geometry");
+    reply.name("geometry");
     switch (this) {
-      case POLYLINE -> reply.json.writeString(Polyline.encode(line, Polyline.FIVE_PLACES));
-      case POLYLINE6 -> reply.json.writeString(Polyline.encode(line, Polyline.SIX_PLACES));
+      case POLYLINE -> Polyline.write(reply.value(), line, Polyline.FIVE_PLACES);
+      case POLYLINE6 -> Polyline.write(reply.value(), line, Polyline.SIX_PLACES);
       case GEOJSON ->
           reply.object(() -> {
-            reply.json.writeStringProperty("type", "LineString");
+            reply.name("type").word("LineString");
             reply.array("coordinates", line, reply::point);
           });
     }

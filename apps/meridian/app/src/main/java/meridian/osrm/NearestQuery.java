@@ -57,7 +57,7 @@ public final class NearestQuery implements Query {
             : request.stops.stream().map(stop -> group(index, stop)).toList();
     var reply = new Reply(run);
     if (request.withWaypoints) {
-      reply.json.writePOJOProperty("waypoints", waypoints);
+      reply.name("waypoints").mapped(waypoints);
     }
     return reply.finish();
   }
@@ -74,7 +74,7 @@ public final class NearestQuery implements Query {
         stop.nearest(index, number).stream()
             .map(point ->
                 request
-                    .waypoint(stop, point.at(), index.streets().at(point))
+                    .waypoint(stop, point.at(), index.streets().at(point).name())
                     .between(point.behind(), point.ahead()))
             .toList();
     return found.isEmpty() ? Optional.empty() : Optional.of(found);

@@ -1,5 +1,6 @@
 package meridian.osrm;
 
+import blackboard.web.JsonBytes;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
 import meridian.index.position.Located;
@@ -18,24 +19,27 @@ final class Polyline {
 
   private Polyline() {}
 
-  static String encode(List<Located> points, int unit) {
-    var text = new StringBuilder(6 * points.size());
+  /** Writes one as a JSON string. */
+  static void write(JsonBytes json, List<Located> points, int unit) {
+    json.raw('"');
     int latitude = 0;
     int longitude = 0;
     for (Located point : points) {
-      latitude = append(text, latitude, Math.floorDiv(point.latitude() + unit / 2, unit));
-      longitude = append(text, longitude, Math.floorDiv(point.longitude() + unit / 2, unit));
+      latitude = append(json, latitude, Math.floorDiv(point.latitude() + unit / 2, unit));
+      longitude = append(json, longitude, Math.floorDiv(point.longitude() + unit / 2, unit));
     }
-    return text.toString();
+    json.raw('"');
   }
 
-  private static int append(StringBuilder text, int previous, int value) {
+  private static int append(JsonBytes json, int previous, int value) {
     int difference = value - previous;
     int rest = (difference << 1) ^ (difference >> 31);
     for (; rest >= MORE; rest >>= BITS) {
-      text.append((char) (ZERO + MORE + rest % MORE));
+      json.raw((char) (ZERO + MORE + rest % MORE));
     }
-    text.append((char) (ZERO + rest));
+    // No other digit needs an escape.
+    if (ZERO + rest == '\\') json.raw('\\');
+    json.raw((char) (ZERO + rest));
     return value;
   }
 

@@ -1,32 +1,50 @@
 package meridian.osrm;
 
+import blackboard.web.JsonBytes;
 import blackboard.web.Response;
-import java.io.ByteArrayOutputStream;
-import java.math.BigDecimal;
 import java.util.function.Consumer;
 import meridian.index.position.Located;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Writes a reply's JSON, with the forms of numbers and places that the services share. */
+/**
+ * Writes a reply's JSON, with the forms of numbers and places that the services share. A route's
+ * steps are thousands of small values, so it goes straight to bytes.
+ */
 final class Reply {
-  final JsonGenerator json;
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
+  private final JsonBytes json = new JsonBytes(1024);
 
   Reply(long run) {
-    json = JsonMapper.shared().createGenerator(bytes);
-    json.writeStartObject().writeStringProperty("code", "Ok").writeNumberProperty("run", run);
+    open('{').name("code").word("Ok").name("run").number(run);
   }
 
   Response finish() {
-    json.writeEndObject().close();
-    return Response.encodedJson(bytes.toByteArray());
+    return Response.encodedJson(json.raw('}').take());
+  }
+
+  /** For a value of the caller's own making, which comes next. */
+  JsonBytes value() {
+    return json.beforeNext();
+  }
+
+  Reply name(String word) {
+    value().raw('"').raw(word).raw('"').raw(':');
+    return this;
+  }
+
+  Reply open(char bracket) {
+    value().raw(bracket);
+    return this;
+  }
+
+  Reply close(char bracket) {
+    json.raw(bracket);
+    return this;
   }
 
   <T> void array(String name, Iterable<T> values, Consumer<T> writer) {
-    json.writeArrayPropertyStart(name);
+    name(name).open('[');
     values.forEach(writer);
-    json.writeEndArray();
+    close(']');
   }
 
   /** The writer is to give only the fields of each object. */
@@ -35,36 +53,61 @@ final class Reply {
   }
 
   void object(Runnable fields) {
-    json.writeStartObject();
+    open('{');
     fields.run();
-    json.writeEndObject();
+    close('}');
   }
 
-  void seconds(long millis) {
-    decimal(millis, 3);
+  /** A text that needs no escapes. */
+  Reply word(String word) {
+    value().raw('"').raw(word).raw('"');
+    return this;
   }
 
-  void tenths(double value) {
-    decimal(Math.round(value * 10), 1);
+  Reply text(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c < ' ' || c > '~' || c == '"' || c == '\\') return mapped(text);
+    }
+    return word(text);
   }
 
-  void thousandths(double value) {
-    decimal(Math.round(value * 1000), 3);
+  /** Any value, as Jackson writes it. */
+  Reply mapped(Object value) {
+    byte[] encoded = JsonMapper.shared().writeValueAsBytes(value);
+    value().raw(encoded, encoded.length);
+    return this;
+  }
+
+  Reply number(long number) {
+    value().number(number);
+    return this;
+  }
+
+  Reply flag(boolean flag) {
+    value().raw(flag ? "true" : "false");
+    return this;
+  }
+
+  Reply seconds(long millis) {
+    value().thousandths(millis);
+    return this;
+  }
+
+  Reply tenths(double number) {
+    value().tenths(Math.round(number * 10));
+    return this;
+  }
+
+  void thousandths(double number) {
+    value().thousandths(Math.round(number * 1000));
   }
 
   void point(Located at) {
-    json.writeStartArray();
-    decimal(at.longitude(), 6);
-    decimal(at.latitude(), 6);
-    json.writeEndArray();
+    value().raw('[').sixPlaces(at.longitude()).raw(',').sixPlaces(at.latitude()).raw(']');
   }
 
   void location(Located at) {
-    json.writeName("location");
-    point(at);
-  }
-
-  private void decimal(long scaled, int places) {
-    json.writeNumber(BigDecimal.valueOf(scaled, places));
+    name("location").point(at);
   }
 }

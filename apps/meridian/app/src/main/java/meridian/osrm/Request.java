@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
-import meridian.graph.Street;
 import meridian.index.RoadIndex;
 import meridian.index.position.Located;
 
@@ -78,11 +77,11 @@ public final class Request {
   }
 
   /** Snapping is too quick to need a hint, so that is empty. */
-  Waypoint waypoint(Stop stop, Located snapped, Street street) {
+  Waypoint waypoint(Stop stop, Located snapped, String street) {
     return new Waypoint(
         withHints ? "" : null,
         new double[] {snapped.longitude() / 1e6, snapped.latitude() / 1e6},
-        street.name(),
+        street,
         Math.rint(stop.metresFrom(snapped) * 1000) / 1000,
         null);
   }
@@ -155,7 +154,8 @@ public final class Request {
   }
 
   private void refuseWhatIsNotServed(List<String> ownOptions) {
-    if (OTHER_VEHICLE.matcher(call().path("profile")).find()) {
+    String profile = call().path("profile");
+    if (!profile.equals("driving") && OTHER_VEHICLE.matcher(profile).find()) {
       throw Refusal.INVALID_VALUE.because("Meridian routes only cars; ask for the profile driving");
     }
     for (String name : call().parameters().keySet()) {

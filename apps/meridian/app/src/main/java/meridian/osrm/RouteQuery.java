@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.directions.Drive;
@@ -93,12 +94,40 @@ public final class RouteQuery implements Query {
   @Override
   public Response answer(RoadIndex index, long run) {
     Request.requireStreets(index);
-    List<Leg> legs = legs(index);
+    List<Snap> points = points(index);
+    Optional<Outline> outline =
+        points.size() == 2 && overview.equals("false") && !withSteps && annotations.isEmpty()
+            ? Outline.between(index, points.getFirst(), points.getLast())
+            : Optional.empty();
+    if (outline.isPresent()) {
+      return answer(outline.get(), points, run);
+    }
+    List<Leg> legs = legs(index, points);
     StreetView streets = index.streets();
     var reply = new Reply(run);
     reply.objects("routes", List.of(legs), only -> writeRoute(reply, only, streets));
+    return finish(reply, () -> ends(legs, streets));
+  }
+
+  private Response answer(Outline outline, List<Snap> points, long run) {
+    var reply = new Reply(run);
+    reply.name("routes").open('[').open('{');
+    StepWriter.writeTotals(reply, outline.metres(), outline.millis());
+    reply.name("weight_name").word("duration").name("legs").open('[').open('{');
+    StepWriter.writeTotals(reply, outline.metres(), outline.millis());
+    reply.name("summary").word("").name("steps").open('[').close(']');
+    reply.close('}').close(']').close('}').close(']');
+    return finish(
+        reply,
+        () ->
+            List.of(
+                request.waypoint(request.stops.getFirst(), points.getFirst().at(), outline.firstStreet()),
+                request.waypoint(request.stops.getLast(), points.getLast().at(), outline.lastStreet())));
+  }
+
+  private Response finish(Reply reply, Supplier<List<Waypoint>> ends) {
     if (request.withWaypoints) {
-      reply.json.writePOJOProperty("waypoints", ends(legs, streets));
+      reply.name("waypoints").mapped(ends.get());
     }
     return reply.finish();
   }
@@ -107,15 +136,14 @@ public final class RouteQuery implements Query {
     List<Waypoint> ends = new ArrayList<>();
     for (Leg leg : legs) {
       Piece first = leg.pieces.getFirst();
-      ends.add(request.waypoint(leg.from, first.from(), first.street(streets)));
+      ends.add(request.waypoint(leg.from, first.from(), first.street(streets).name()));
     }
     Piece last = legs.getLast().pieces.getLast();
-    ends.add(request.waypoint(legs.getLast().to, last.to(), last.street(streets)));
+    ends.add(request.waypoint(legs.getLast().to, last.to(), last.street(streets).name()));
     return ends;
   }
 
-  private List<Leg> legs(RoadIndex index) {
-    List<Snap> points = points(index);
+  private List<Leg> legs(RoadIndex index, List<Snap> points) {
     List<Drive> drives;
     try {
       drives =
@@ -221,7 +249,7 @@ public final class RouteQuery implements Query {
   private void writeRoute(Reply reply, List<Leg> legs, StreetView streets) {
     List<Piece> all = legs.stream().flatMap(leg -> leg.pieces.stream()).toList();
     StepWriter.writeTotals(reply, all);
-    reply.json.writeStringProperty("weight_name", "duration");
+    reply.name("weight_name").word("duration");
     if (overview.equals("simplified") || overview.equals("full")) {
       var line = Geometry.lineOf(all);
       geometry.write(reply, overview.equals("full") ? line : Geometry.simplified(line));
@@ -237,7 +265,7 @@ public final class RouteQuery implements Query {
     new StepWriter(reply, geometry, leg)
         .write(withSteps ? Step.along(streets, leg.pieces) : List.of());
     if (!annotations.isEmpty()) {
-      reply.json.writeName("annotation");
+      reply.name("annotation");
       reply.object(() -> annotations.forEach(annotation -> annotation.write(reply, leg.pieces)));
     }
   }

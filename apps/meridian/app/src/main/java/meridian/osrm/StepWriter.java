@@ -13,21 +13,20 @@ import meridian.directions.Step;
 import meridian.directions.Turn;
 import meridian.graph.Street;
 import meridian.index.position.Located;
-import tools.jackson.core.JsonGenerator;
 
 /** Writes one leg's steps and summary. */
 final class StepWriter {
   /** A place nearer to the road than this is on neither side of it. */
   private static final double BESIDE_METRES = 5;
 
+  private static final Comparator<Turn.Road> CLOCKWISE = Comparator.comparingInt(Turn.Road::bearing);
+
   private final Reply reply;
-  private final JsonGenerator json;
   private final Geometry geometry;
   private final RouteQuery.Leg leg;
 
   StepWriter(Reply reply, Geometry geometry, RouteQuery.Leg leg) {
     this.reply = reply;
-    this.json = reply.json;
     this.geometry = geometry;
     this.leg = leg;
   }
@@ -38,12 +37,12 @@ final class StepWriter {
     for (Piece piece : pieces) {
       millis += piece.millis();
     }
-    reply.json.writeName("distance");
-    reply.tenths(metres(pieces));
-    reply.json.writeName("duration");
-    reply.seconds(millis);
-    reply.json.writeName("weight");
-    reply.seconds(millis);
+    writeTotals(reply, metres(pieces), millis);
+  }
+
+  static void writeTotals(Reply reply, double metres, long millis) {
+    reply.name("distance").tenths(metres);
+    reply.name("duration").seconds(millis).name("weight").seconds(millis);
   }
 
   private static double metres(List<Piece> pieces) {
@@ -55,12 +54,12 @@ final class StepWriter {
   }
 
   void write(List<Step> steps) {
-    json.writeStringProperty("summary", summary(steps)).writeArrayPropertyStart("steps");
+    reply.name("summary").text(summary(steps)).name("steps").open('[');
     steps.forEach(step -> reply.object(() -> writeStep(step)));
     if (!steps.isEmpty()) {
       reply.object(() -> writeArrival(steps.getLast().turns().getLast().out()));
     }
-    json.writeEndArray();
+    reply.close(']');
   }
 
   /** Names the two roads that are driven farthest, in the order of driving. */
@@ -99,9 +98,9 @@ final class StepWriter {
     writeUnlessEmpty(
         "modifier", departs ? side(leg.from(), at, turn.out()) : word(step.maneuver().side()));
     if (step.exit() > 0) {
-      json.writeNumberProperty("exit", step.exit());
+      reply.name("exit").number(step.exit());
     }
-    json.writeEndObject().writeArrayPropertyStart("intersections");
+    reply.close('}').name("intersections").open('[');
     for (int i = 0; i < step.turns().size(); i++) {
       if (i == 0 && departs) {
         writeEnd(at, "out", turn.out().bearing(), turn.out().street());
@@ -109,7 +108,7 @@ final class StepWriter {
         writeIntersection(step.turns().get(i));
       }
     }
-    json.writeEndArray();
+    reply.close(']');
   }
 
   private void writeArrival(Turn.Road road) {
@@ -119,53 +118,54 @@ final class StepWriter {
     writeStreet(road.street(), road.street());
     beginManeuver("arrive", at, road.bearing(), 0);
     writeUnlessEmpty("modifier", side(leg.to(), at, road));
-    json.writeEndObject().writeArrayPropertyStart("intersections");
+    reply.close('}').name("intersections").open('[');
     writeEnd(at, "in", road.behind().bearing(), Street.UNKNOWN);
-    json.writeEndArray();
+    reply.close(']');
   }
 
   private void writeStreet(Street named, Street driven) {
-    json.writeStringProperty("name", named.name());
+    reply.name("name").text(named.name());
     writeUnlessEmpty("ref", named.ref());
-    json.writeStringProperty("mode", driven.is(Street.FERRY) ? "ferry" : "driving");
-    json.writeStringProperty("driving_side", driven.is(Street.KEEP_LEFT) ? "left" : "right");
+    reply.name("mode").word(driven.is(Street.FERRY) ? "ferry" : "driving");
+    reply.name("driving_side").word(driven.is(Street.KEEP_LEFT) ? "left" : "right");
   }
 
   private void beginManeuver(String type, Located at, int bearingBefore, int bearingAfter) {
-    json.writeObjectPropertyStart("maneuver").writeStringProperty("type", type);
+    reply.name("maneuver").open('{').name("type").word(type);
     reply.location(at);
-    json.writeNumberProperty("bearing_before", bearingBefore);
-    json.writeNumberProperty("bearing_after", bearingAfter);
+    reply.name("bearing_before").number(bearingBefore);
+    reply.name("bearing_after").number(bearingAfter);
   }
 
   /** At either end of a leg, the intersection has only the road that the car is on. */
   private void writeEnd(Located at, String role, int bearing, Street ahead) {
-    json.writeStartObject();
+    reply.open('{');
     reply.location(at);
-    json.writeArrayPropertyStart("bearings").writeNumber(bearing).writeEndArray();
-    json.writeArrayPropertyStart("entry").writeBoolean(true).writeEndArray();
-    json.writeNumberProperty(role, 0);
+    reply.name("bearings").open('[').number(bearing).close(']');
+    reply.name("entry").open('[').flag(true).close(']');
+    reply.name(role).number(0);
     writeClasses(ahead);
-    json.writeEndObject();
+    reply.close('}');
   }
 
   private void writeIntersection(Turn turn) {
     // A car that turns round leaves by the road that it came on.
     Turn.Road in = turn.in().bearing() == turn.out().bearing() ? turn.out() : turn.in();
-    List<Turn.Road> roads = new ArrayList<>(turn.others());
+    List<Turn.Road> roads = new ArrayList<>(turn.others().size() + 2);
+    roads.addAll(turn.others());
     roads.add(turn.out());
     if (!in.equals(turn.out())) {
       roads.add(in);
     }
-    roads.sort(Comparator.comparingInt(Turn.Road::bearing));
-    json.writeStartObject();
+    roads.sort(CLOCKWISE);
+    reply.open('{');
     reply.location(turn.at());
-    reply.array("bearings", roads, road -> json.writeNumber(road.bearing()));
-    reply.array("entry", roads, road -> json.writeBoolean(road.allowed()));
-    json.writeNumberProperty("in", roads.indexOf(in));
-    json.writeNumberProperty("out", roads.indexOf(turn.out()));
+    reply.array("bearings", roads, road -> reply.number(road.bearing()));
+    reply.array("entry", roads, road -> reply.flag(road.allowed()));
+    reply.name("in").number(roads.indexOf(in));
+    reply.name("out").number(roads.indexOf(turn.out()));
     writeClasses(turn.out().street());
-    json.writeEndObject();
+    reply.close('}');
   }
 
   private void writeClasses(Street street) {
@@ -176,13 +176,13 @@ final class StepWriter {
     if (street.is(Street.FERRY)) classes.add("ferry");
     if (street.is(Street.DESTINATION_ONLY)) classes.add("restricted");
     if (!classes.isEmpty()) {
-      reply.array("classes", classes, json::writeString);
+      reply.array("classes", classes, reply::word);
     }
   }
 
   private void writeUnlessEmpty(String name, String text) {
     if (!text.isEmpty()) {
-      json.writeStringProperty(name, text);
+      reply.name(name).text(text);
     }
   }
 

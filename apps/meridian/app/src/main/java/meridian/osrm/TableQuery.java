@@ -127,7 +127,7 @@ public final class TableQuery {
   private End end(RoadIndex index, Stop stop, Snap.End end) {
     TripEnd place = stop.snap(index, end);
     Snap point = place.onNetwork();
-    return new End(stop, place, request.waypoint(stop, point.at(), index.streets().at(point)));
+    return new End(stop, place, request.waypoint(stop, point.at(), index.streets().at(point).name()));
   }
 
   private List<Located> points(List<End> ends) {

@@ -4,6 +4,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.Copy;
 import meridian.graph.Street;
+import meridian.rules.Names;
 import meridian.rules.Streets;
 
 /** The loaded segments that end at one node of a map. They are its arms, and count from 0. */
@@ -12,6 +13,7 @@ public final class Junction {
 
   private final Streets row;
   private final long[] labels;
+  private final int own;
   private final int first;
   private final int count;
   private final boolean hasCopies;
@@ -24,6 +26,7 @@ public final class Junction {
     while (Copy.isCopy(labels[own])) {
       own--;
     }
+    this.own = own;
     first = row.firstArm()[own];
     count = row.firstArm()[own + 1] - first;
     hasCopies = own + 1 < labels.length && Copy.isCopy(labels[own + 1]);
@@ -81,6 +84,17 @@ public final class Junction {
   public long neighbour(int arm) {
     int index = row.neighbours()[first + arm];
     return index < labels.length ? labels[index] : row.outsiders()[index - labels.length];
+  }
+
+  /** The node's own vertex. */
+  public long vertex() {
+    return Names.vertex(row.cell(), own);
+  }
+
+  /** That of an arm's neighbour, or -1 if it is at home in another cell. */
+  long neighbourInCell(int arm) {
+    int index = row.neighbours()[first + arm];
+    return index < labels.length ? Names.vertex(row.cell(), index) : -1;
   }
 
   /** Whether the arm's road may be driven away from the node. It ignores turn restrictions. */

@@ -3,18 +3,19 @@ package meridian.index.street;
 import java.util.Arrays;
 import meridian.graph.Copy;
 import meridian.graph.Street;
+import meridian.index.CellRows;
 import meridian.index.Nodes;
 import meridian.index.Tables;
-import meridian.index.position.Atlas;
 import meridian.index.position.Located;
 import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import meridian.index.traffic.Segment;
 import meridian.rules.EdgeState;
 import meridian.rules.Names;
-import meridian.rules.Shape;
+import meridian.rules.Places;
 import meridian.rules.Streets;
 import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
 
 /** A map's roads as a driver meets them, at one run. A node is given by its id. */
 public final class StreetView {
@@ -27,8 +28,15 @@ public final class StreetView {
     static final Weight NONE = new Weight(-1, false);
   }
 
+  /** The rows of one cell's nodes. */
+  private record Home(long cell, Streets streets, Places places) {}
+
   private final Nodes nodes;
   private final Tables tables;
+
+  // A route stays in one cell for many segments. Threads may race for these, which never change.
+  private @Nullable Home lastHome;
+  private @Nullable CellRows lastRows;
 
   public StreetView(Nodes nodes) {
     this.nodes = nodes;
@@ -42,14 +50,29 @@ public final class StreetView {
   /** The vertex may be a node's own, or one of its copies. */
   public Junction junctionAt(long vertex) {
     long cell = Names.home(vertex);
-    return new Junction(
-        tables.require(Streets.class, Names.key(cell)),
-        tables.places(cell).ids(),
-        Names.index(vertex));
+    Home home = lastHome;
+    if (home == null || home.cell != cell) {
+      home = new Home(cell, tables.require(Streets.class, Names.key(cell)), tables.places(cell));
+      lastHome = home;
+    }
+    return new Junction(home.streets, home.places.ids(), Names.index(vertex));
+  }
+
+  /** The vertex at the far end of an arm. Most are found without a search for their ids. */
+  public long beyond(Junction junction, int arm) {
+    long near = junction.neighbourInCell(arm);
+    return near >= 0 ? near : nodes.end(junction.neighbour(arm));
   }
 
   public Located spot(long node) {
-    return new Atlas(tables, nodes.catalog().root()).spot(nodes.end(node));
+    return spotAt(nodes.end(node));
+  }
+
+  public Located spotAt(long vertex) {
+    long cell = Names.home(vertex);
+    Home home = lastHome;
+    return Located.at(
+        home != null && home.cell == cell ? home.places : tables.places(cell), Names.index(vertex));
   }
 
   public RoadFilter aboveGround() {
@@ -98,29 +121,37 @@ public final class StreetView {
   }
 
   private Weight weightOfEdge(long tail, long head) {
-    Shape shape = tables.shape(Names.entry(tail, head));
-    int slot = shape.slot(tail, head);
-    Weights weights = tables.weights(shape.cell());
-    int millis = slot < 0 ? -1 : weights.edges()[slot];
+    long cell = Names.entry(tail, head);
+    CellRows rows = lastRows;
+    if (rows == null || rows.cell != cell) {
+      rows = tables.cell(cell);
+      lastRows = rows;
+    }
+    int slot = rows.shape.slot(tail, head);
+    int millis = slot < 0 ? -1 : rows.weights.edges()[slot];
     return millis < 0
         ? Weight.NONE
-        : new Weight(millis, EdgeState.ofOpen(shape, weights, tail, head).hasLiveWeight());
+        : new Weight(millis, EdgeState.ofOpen(rows.shape, rows.weights, tail, head).hasLiveWeight());
   }
 
   /**
-   * Whether restrictions and barriers let a car go on from one loaded segment to the next.
+   * Whether restrictions and barriers let a car that comes from a node leave by an arm.
    *
    * @param vertex the copy that the car has come to; any other stands for all that it could be at
    */
-  public boolean mayTurn(long vertex, long from, long via, long to) {
-    Segment in = nodes.segment(from, via);
-    Segment out = nodes.segment(via, to);
-    if (in == null || out == null) {
-      return false;
+  public boolean mayTurn(long vertex, long from, Junction via, int arm) {
+    int back = via.armAlong(from);
+    long behind = back == Junction.NO_ARM ? nodes.end(from) : beyond(via, back);
+    long[] arrivals = nodes.segmentBetween(behind, via.vertex()).heads();
+    for (long copy : arrivals) {
+      if (copy == vertex) arrivals = new long[] {vertex};
     }
-    boolean isKnown = Arrays.stream(in.heads()).anyMatch(copy -> copy == vertex);
-    return Arrays.stream(isKnown ? new long[] {vertex} : in.heads())
-        .anyMatch(copy -> Arrays.stream(out.tails()).anyMatch(tail -> leadsTo(copy, tail)));
+    for (long tail : nodes.segmentBetween(via.vertex(), beyond(via, arm)).tails()) {
+      for (long copy : arrivals) {
+        if (leadsTo(copy, tail)) return true;
+      }
+    }
+    return false;
   }
 
   /** A car that leaves a zone goes from one of a node's copies to another. */
