@@ -17,6 +17,8 @@ import meridian.index.load.Loader;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.AfterAll;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +89,22 @@ class OsrmTest {
 
   private static JsonNode route(String request) {
     return client.get(ROUTE + request).at("/routes/0");
+  }
+
+  /** Places fall on segments, on bends and junctions, and beyond dead ends. */
+  @Test
+  void aReplyWithoutALineSaysAllElseAsOneWithIt() {
+    var random = new SplittableRandom(1);
+    Supplier<String> place =
+        () -> random.nextInt(-1, 12) / 2000.0 + "," + random.nextInt(0, 6) / 2000.0;
+    for (int i = 0; i < 300; i++) {
+      String trip = ROUTE + place.get() + ";" + place.get() + "?stale=ok&overview=";
+      var whole = (ObjectNode) client.get(trip + "full");
+      ((ObjectNode) whole.at("/routes/0")).remove("geometry");
+      var bare = (ObjectNode) client.get(trip + "false");
+
+      assertThat(bare.without("run").toString()).as(trip).isEqualTo(whole.without("run").toString());
+    }
   }
 
   private static String describe(JsonNode step) {
