@@ -97,7 +97,8 @@ public record Maneuver(Type type, Side side) {
     Street after = turn.out().street();
     boolean ahead = isAhead(turn.out(), turn);
     List<Road> rivals = new ArrayList<>(turn.others());
-    rivals.removeIf(road -> !road.allowed() || (isDriveway(road.street(), before) && !isLane(after)));
+    rivals.removeIf(
+        road -> !road.allowed() || (isDriveway(road.street(), before) && !isLane(after)));
     if (ahead && before.is(Street.LINK) && isHighway(after) && !after.is(Street.LINK)) {
       Optional<Road> joined =
           turn.others().stream().filter(Road::feeds).max(turn.straightestFirst());

@@ -23,7 +23,13 @@ import meridian.index.street.StreetView;
  * @param live whether its time comes from traffic
  */
 public record Piece(
-    Located from, Located to, long vertex, boolean atNode, long millis, boolean live, double metres) {
+    Located from,
+    Located to,
+    long vertex,
+    boolean atNode,
+    long millis,
+    boolean live,
+    double metres) {
   private Piece(Located from, Located to, long vertex, boolean atNode, long millis, boolean live) {
     this(from, to, vertex, atNode, millis, live, from.metresTo(to.longitude(), to.latitude()));
   }

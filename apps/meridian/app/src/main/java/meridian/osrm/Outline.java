@@ -51,8 +51,8 @@ record Outline(long millis, double metres, String firstStreet, String lastStreet
     }
     long node = point.to();
     return Arrays.stream(index.moves().neighbours(node))
-        .mapToObj(
-            other -> end == Snap.End.START ? name(streets, node, other) : name(streets, other, node))
+        .mapToObj(other ->
+            end == Snap.End.START ? name(streets, node, other) : name(streets, other, node))
         .toList();
   }
 

@@ -121,8 +121,10 @@ public final class RouteQuery implements Query {
         reply,
         () ->
             List.of(
-                request.waypoint(request.stops.getFirst(), points.getFirst().at(), outline.firstStreet()),
-                request.waypoint(request.stops.getLast(), points.getLast().at(), outline.lastStreet())));
+                request.waypoint(
+                    request.stops.getFirst(), points.getFirst().at(), outline.firstStreet()),
+                request.waypoint(
+                    request.stops.getLast(), points.getLast().at(), outline.lastStreet())));
   }
 
   private Response finish(Reply reply, Supplier<List<Waypoint>> ends) {

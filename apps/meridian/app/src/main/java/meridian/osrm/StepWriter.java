@@ -19,7 +19,8 @@ final class StepWriter {
   /** A place nearer to the road than this is on neither side of it. */
   private static final double BESIDE_METRES = 5;
 
-  private static final Comparator<Turn.Road> CLOCKWISE = Comparator.comparingInt(Turn.Road::bearing);
+  private static final Comparator<Turn.Road> CLOCKWISE =
+      Comparator.comparingInt(Turn.Road::bearing);
 
   private final Reply reply;
   private final Geometry geometry;

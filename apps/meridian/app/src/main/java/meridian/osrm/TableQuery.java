@@ -127,7 +127,8 @@ public final class TableQuery {
   private End end(RoadIndex index, Stop stop, Snap.End end) {
     TripEnd place = stop.snap(index, end);
     Snap point = place.onNetwork();
-    return new End(stop, place, request.waypoint(stop, point.at(), index.streets().at(point).name()));
+    return new End(
+        stop, place, request.waypoint(stop, point.at(), index.streets().at(point).name()));
   }
 
   private List<Located> points(List<End> ends) {

@@ -11,14 +11,14 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.index.load.Loader;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.AfterAll;
-import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -103,7 +103,9 @@ class OsrmTest {
       ((ObjectNode) whole.at("/routes/0")).remove("geometry");
       var bare = (ObjectNode) client.get(trip + "false");
 
-      assertThat(bare.without("run").toString()).as(trip).isEqualTo(whole.without("run").toString());
+      assertThat(bare.without("run").toString())
+          .as(trip)
+          .isEqualTo(whole.without("run").toString());
     }
   }
 

@@ -131,7 +131,8 @@ public final class StreetView {
     int millis = slot < 0 ? -1 : rows.weights.edges()[slot];
     return millis < 0
         ? Weight.NONE
-        : new Weight(millis, EdgeState.ofOpen(rows.shape, rows.weights, tail, head).hasLiveWeight());
+        : new Weight(
+            millis, EdgeState.ofOpen(rows.shape, rows.weights, tail, head).hasLiveWeight());
   }
 
   /**
