@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.Blueprint;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ record Doors(Writer.Saver saver, int count) implements Writer.Saver {
           written.add(new Delivery(door, new ArrayList<>()));
         }
         carriers[i] = byDoor[key];
-        ((Delivery) written.get(carriers[i])).changes().add(change);
+        // A door's bytes limit it. But a repeat must have the tuples that an earlier release made.
+        ((Delivery) written.get(carriers[i]))
+            .changes()
+            .add(count == Blueprint.PAIRED ? change : change.packed());
       } else {
         carriers[i] = written.size();
         written.add(tuples.get(i));
