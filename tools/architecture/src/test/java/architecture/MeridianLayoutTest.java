@@ -2,6 +2,12 @@ package architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.rules.Blueprint;
+import meridian.index.load.Architect;
+import meridian.index.build.CellTree;
+import meridian.index.ProgramMaker;
+import meridian.index.MeridianSpace;
+import java.util.Map;
 import blackboard.api.Program;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -29,9 +35,9 @@ class MeridianLayoutTest {
 
   @ParameterizedTest
   @MethodSource("releasedLayouts")
-  void onlyGainsTypes(Path file) throws IOException, ReflectiveOperationException {
+  void onlyGainsTypes(Path file) throws IOException {
     Layout released = Layout.decode(Files.readAllBytes(file));
-    Program program = make(Class.forName("meridian.rules." + file.getFileName()));
+    Program program = ProgramMaker.of(MeridianSpace.blueprint(released));
 
     Schema now = Schema.of(program, released);
 
@@ -42,17 +48,17 @@ class MeridianLayoutTest {
 
   @Test
   @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
-  void write() throws IOException, ReflectiveOperationException {
+  void write() throws IOException {
     Path folder = Files.createDirectory(Path.of(System.getProperty("fixture.folder"), "layouts"));
-    for (var type : ArchitectureTest.PRODUCT.getPackage("meridian.rules").getClasses()) {
-      if (type.isAssignableTo(Program.class)) {
-        Layout layout = Schema.of(make(type.reflect()), null).layout();
-        Files.write(folder.resolve(type.getSimpleName()), layout.encode());
-      }
+    Map<String, Blueprint> blueprints =
+        Map.of(
+            "WithoutTiers", Blueprint.WITHOUT_TIERS,
+            "InPlaceWithDoors", Blueprint.IN_PLACE_WITH_DOORS,
+            "ThreeDoors", new Architect(5_000_000, CellTree.Sizes.USUAL).blueprint(64),
+            "Tall", new Architect(700_000_000, CellTree.Sizes.USUAL).blueprint(256));
+    for (var named : blueprints.entrySet()) {
+      Layout layout = Schema.of(ProgramMaker.of(named.getValue()), null).layout();
+      Files.write(folder.resolve(named.getKey()), layout.encode());
     }
-  }
-
-  private static Program make(Class<?> type) throws ReflectiveOperationException {
-    return type.asSubclass(Program.class).getConstructor().newInstance();
   }
 }

@@ -126,8 +126,11 @@ public final class MeridianSpace {
   }
 
   public static Blueprint blueprint(SpaceInfo spec) {
-    Layout layout = Layout.decode(spec.layout());
-    PartitionTable table = layout.table(spec.partitions());
+    return blueprint(Layout.decode(spec.layout()));
+  }
+
+  public static Blueprint blueprint(Layout layout) {
+    PartitionTable table = layout.table(1);
     return layout
         .type(Blueprint.Mark.class.getSimpleName())
         .map(mark -> Blueprint.marked(table.shares(), mark.rangeEnd()))

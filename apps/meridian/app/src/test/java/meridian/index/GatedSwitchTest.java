@@ -3,6 +3,7 @@ package meridian.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import meridian.rules.Blueprints;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -331,6 +332,7 @@ class GatedSwitchTest {
             Columns.TEMPORARY,
             Optional.of(true));
     new Loader(node.client(), NAME, Deployment.withPartitions(6), progress)
+        .layingOut(Blueprints.PAIRED.blueprint)
         .load(job, new CellTree.Sizes(4, 2, 800));
   }
 
