@@ -2,12 +2,6 @@ package architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.rules.Blueprint;
-import meridian.index.load.Architect;
-import meridian.index.build.CellTree;
-import meridian.index.ProgramMaker;
-import meridian.index.MeridianSpace;
-import java.util.Map;
 import blackboard.api.Program;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -15,7 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import meridian.index.MeridianSpace;
+import meridian.index.ProgramMaker;
+import meridian.index.build.CellTree;
+import meridian.index.load.Architect;
+import meridian.rules.Blueprint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,10 +52,14 @@ class MeridianLayoutTest {
     Path folder = Files.createDirectory(Path.of(System.getProperty("fixture.folder"), "layouts"));
     Map<String, Blueprint> blueprints =
         Map.of(
-            "WithoutTiers", Blueprint.WITHOUT_TIERS,
-            "InPlaceWithDoors", Blueprint.IN_PLACE_WITH_DOORS,
-            "ThreeDoors", new Architect(5_000_000, CellTree.Sizes.USUAL).blueprint(64),
-            "Tall", new Architect(700_000_000, CellTree.Sizes.USUAL).blueprint(256));
+            "WithoutTiers",
+            Blueprint.WITHOUT_TIERS,
+            "InPlaceWithDoors",
+            Blueprint.IN_PLACE_WITH_DOORS,
+            "ThreeDoors",
+            new Architect(5_000_000, CellTree.Sizes.USUAL).blueprint(64),
+            "Tall",
+            new Architect(700_000_000, CellTree.Sizes.USUAL).blueprint(256));
     for (var named : blueprints.entrySet()) {
       Layout layout = Schema.of(ProgramMaker.of(named.getValue()), null).layout();
       Files.write(folder.resolve(named.getKey()), layout.encode());

@@ -1,12 +1,12 @@
 package meridian.service;
 
-import meridian.rules.Blueprint;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import meridian.rules.Blueprint;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
 

@@ -3,7 +3,6 @@ package meridian.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import meridian.rules.Blueprints;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -28,6 +27,7 @@ import meridian.index.build.CellTree;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.Leftovers;
+import meridian.rules.Blueprints;
 import meridian.rules.Catalog;
 import meridian.rules.Dismantler;
 import meridian.rules.Flush;
