@@ -35,6 +35,13 @@ If a limited run was a quarter smaller and did a fifth less in a second, shrinki
 The offers were 2, 5 and 10 times what a closed loop had carried in the cluster's first 35 s. The nodes were still compiling then, so against what they saved later the largest offers are 6, 8 and 5 times. "Usual" comes from the first calm phase, and is as generous: its p95 was 0.5, 2.0 and 1.8 s.
 A job took 0.3 to 0.6 s in calm phases, and 0.6 to 1.4 s in runs. The quiet space lost nothing. In the second row three writes were refused in the first calm phase, during a stall that was not traced.
 
+| Other checks, once each | Result |
+|---|---|
+| The burst that 0.6.0 never got over: 15 s at 250,000 jobs a second, on nodes that had run for 20 s | It saved 36,000 a second in whole writes, and one write in part. A job took 0.27 s at the median in the next 15 s. |
+| The two bursts that made a quiet space refuse writes as `full` | It refused none. |
+| 60 writers over HTTP at three nodes for 30 s, half with idempotency keys, and jobs of 100 tasks | 242 writes were saved and 571 got 429, with a `Retry-After` of 1 to 5 s. The tasks were exactly those of the saved writes, and ended 7 s later. |
+| Two million timers that fall due together | A lone write was saved within 0.21 s. Its own task still waited 2.6 s behind them, since the oldest goes first. |
+
 The main job is no slower. It ran at 160,000 updates and 40,000 lookups a second on 10 million edges and 32 cores, with a second at five times the updates and a killed node, three times each in turn. Nothing failed or was refused.
 
 | | Freshness p50 | Freshness p99 | Acknowledgement p99 | Nodes' cores |
@@ -58,4 +65,5 @@ The ranges overlap, so this shows no gain either.
 - Most refusals come within a few milliseconds, but some only after half the timeout. Jobs that were let in together end together, so room comes in waves, and a write that looked hopeful can miss one. The median was under 5 ms in eight bursts of nine, and the p95 always 1 s.
 - The same waves refuse up to 35 writes, which is 2 s of them, after the load has dropped.
 - A write that sets out before the first leader has said that it is behind can still be saved in part, if its timeout is under 5 s.
+- Heaps of 8 GB, the main job at its full size, and Meridian at ten times its capacity were not measured.
 - The free 4,096 tasks are minutes of work if each takes 50 ms. They are there because a space is also used as a durable queue.
