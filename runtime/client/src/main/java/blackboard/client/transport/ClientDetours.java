@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ final class ClientDetours {
   }
 
   private final Network network;
-  private final long tickMillis;
+  private final LongSupplier tickMillis;
   private final Supplier<byte[]> ping;
   private final Function<String, Optional<Integer>> workingWay;
   private @Nullable ClusterMap map;
@@ -87,7 +88,7 @@ final class ClientDetours {
    */
   ClientDetours(
       Network network,
-      long tickMillis,
+      LongSupplier tickMillis,
       Supplier<byte[]> ping,
       Function<String, Optional<Integer>> workingWay) {
     this.network = network;
@@ -196,7 +197,7 @@ final class ClientDetours {
     private void keepTicking() {
       if (ticking) return;
       ticking = true;
-      network.schedule(tickMillis, this::tick);
+      network.schedule(tickMillis.getAsLong(), this::tick);
     }
 
     private void tick() {
@@ -266,7 +267,7 @@ final class ClientDetours {
       passing = false;
       if (present != null) {
         restTicks = Math.clamp(2L * restTicks, SHORTEST_REST_TICKS, LONGEST_REST_TICKS);
-        restEndNanos = network.nanos() + restTicks * tickMillis * 1_000_000;
+        restEndNanos = network.nanos() + restTicks * tickMillis.getAsLong() * 1_000_000;
       }
       scouts.forEach(Scout::close);
       scouts.clear();
@@ -319,7 +320,7 @@ final class ClientDetours {
       connection.discardOnClose();
       connection.send(ping.get());
       network.schedule(
-          PATIENCE_TICKS * tickMillis,
+          PATIENCE_TICKS * tickMillis.getAsLong(),
           () -> {
             if (!answered) fail();
           });

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * answer, {@link ClientDetours} looks for another way to it. A node of another cluster counts as
  * down.
  *
+ * <p>While most nodes answer their pings late, the ticks grow longer. Those nodes are starved or
+ * swamped, and to ask others or to open more connections would only add to their load.
+ *
  * <p>An address can pass to another node, so the first ping asks who answers there. A call that is
  * meant for another is not sent.
  */
@@ -92,6 +95,11 @@ public final class NodeConnections {
   /** What a slow way carries in a tick: 2 Mbit/s. */
   private static final long SLOW_BYTES_PER_TICK = 12_500;
 
+  private static final int MOST_SLOWDOWN = 10;
+
+  /** Among fewer, one node's trouble would set the pace. */
+  private static final int LEAST_LINKS_TO_COMPARE = 3;
+
   private static final int IDLE_TICKS = 6000;
   private static final long REOPEN_NANOS = 100_000_000;
   private static final long PING = Speaks.CALL;
@@ -127,6 +135,8 @@ public final class NodeConnections {
     /** The link's count of sent bytes, at this call's end. */
     long sentBytes;
 
+    long sentNanos;
+
     Open(
         int node,
         Envelope envelope,
@@ -142,7 +152,8 @@ public final class NodeConnections {
   }
 
   private final Network network;
-  private final long tickMillis;
+  private final long usualTickMillis;
+  private long tickMillis;
   private final ClientDetours detours;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
@@ -162,8 +173,9 @@ public final class NodeConnections {
 
   public NodeConnections(Network network, long silenceMillis) {
     this.network = network;
-    this.tickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
-    this.detours = new ClientDetours(network, tickMillis, () -> ping(LARGE_ECHO), this::workingWay);
+    this.usualTickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
+    this.tickMillis = usualTickMillis;
+    this.detours = new ClientDetours(network, () -> tickMillis, () -> ping(LARGE_ECHO), this::workingWay);
   }
 
   private byte[] ping(byte[] request) {
@@ -326,14 +338,31 @@ public final class NodeConnections {
 
   private void tick() {
     ticking = false;
+    tickMillis =
+        Math.clamp(
+            usualDelayMillis() / DOUBT_TICKS, usualTickMillis, MOST_SLOWDOWN * usualTickMillis);
     long quiet = links.values().stream().filter(link -> link.silentTicks > 0).count();
     pingTicks = (int) Math.min(MOST_PING_TICKS, PING_TICKS + quiet / QUIET_LINKS_PER_TICK);
     for (Link link : List.copyOf(links.values())) link.tick();
   }
 
+  /** The lower median of how late the nodes answer. */
+  private long usualDelayMillis() {
+    long now = network.nanos();
+    long[] delays =
+        links.values().stream()
+            .map(link -> link.lateness)
+            .filter(lateness -> lateness.isKnown(now))
+            .mapToLong(Lateness::millis)
+            .sorted()
+            .toArray();
+    return delays.length < LEAST_LINKS_TO_COMPARE ? 0 : delays[(delays.length - 1) / 2];
+  }
+
   private final class Link implements ClientDetours.Traveller {
     private final String address;
     private final Map<Long, Open> open = new LinkedHashMap<>();
+    private final Lateness lateness = new Lateness();
     private Network.@Nullable Connection connection;
     private int way = ClientDetours.DIRECT;
     private ClientDetours.@Nullable Search search;
@@ -358,6 +387,7 @@ public final class NodeConnections {
     private long owedBytes;
 
     private long openedNanos;
+    private long pingedNanos;
 
     /** Why the node was last given up, until it is heard again. */
     private @Nullable String failure;
@@ -438,6 +468,7 @@ public final class NodeConnections {
     private void greet(Network.Connection fresh) {
       openedNanos = network.nanos();
       fresh.send(ping(WHO_ANSWERS));
+      pingedNanos = openedNanos;
       pinging = true;
       keepTicking();
     }
@@ -473,6 +504,7 @@ public final class NodeConnections {
       byte[] frame = ENVELOPES.encode(call.envelope);
       sentBytes += frame.length;
       call.sentBytes = sentBytes;
+      call.sentNanos = network.nanos();
       on.send(frame);
     }
 
@@ -547,12 +579,15 @@ public final class NodeConnections {
     }
 
     private void end(long number, Outcome outcome) {
+      long now = network.nanos();
       if (number == PING) {
+        lateness.notePing(now - pingedNanos, now);
         pinging = false;
         confirmedBytes = Math.max(confirmedBytes, sentBytesAtPing);
       }
       Open call = open.remove(number);
       if (call == null) return;
+      lateness.noteCall(now - call.sentNanos, now);
       confirmedBytes = Math.max(confirmedBytes, call.sentBytes);
       call.then.accept(outcome);
     }
@@ -591,6 +626,7 @@ public final class NodeConnections {
       silentTicks = moving ? Math.min(silentTicks + 1, pingTicks) : silentTicks + 1;
       if (silentTicks >= pingTicks && !pinging) {
         pinging = true;
+        pingedNanos = network.nanos();
         sentBytesAtPing = sentBytes;
         connection.send(ping(NOTHING_NEWER));
       }

@@ -73,13 +73,17 @@ final class Checkup {
     }
     timeASync();
     tickedMillis += millis;
-    if (loop.nanos() - startNanos < HostTimings.CHECKUP_MILLIS * 1_000_000L) {
+    if (loop.nanos() - startNanos < periodMillis() * 1_000_000L) {
       return false;
     }
     examine();
     startNanos = loop.nanos();
     tickedMillis = 0;
     return true;
+  }
+
+  private int periodMillis() {
+    return HostTimings.CHECKUP_MILLIS * Math.ceilDiv(links.slowdown(), 2);
   }
 
   /** It only joins a sync that is due anyway. */
@@ -99,7 +103,7 @@ final class Checkup {
 
   private void examine() {
     List<Links.Partner> partners = links.takePartners();
-    Processor processor = owner.processor(HostTimings.CHECKUP_MILLIS);
+    Processor processor = owner.processor(periodMillis());
     int roundTrip = Comparison.roundTripMillis(partners);
     int sync = syncs.takeMedian().orElse(0);
     // Late ticks show what the system's count of waiting does not: a throttled or stopped process.
@@ -113,6 +117,7 @@ final class Checkup {
     Optional<String> before = ailment();
     var comparison =
         new Comparison(new Vitals(roundTrip, sync, stretch, false, false, stolen), busy, partners);
+    links.noteSharedStretch(Math.min(processor.stretchPercent(), comparison.usualStretchPercent()));
     limp.note(comparison.symptom(), comparison.isHalfwayToASymptom());
     if (before.isPresent() != ailment().isPresent()) {
       owner.note(
@@ -120,7 +125,7 @@ final class Checkup {
               .map(how -> "this node is slow, and hands over what it leads: " + how)
               .orElse("this node is no longer slow"));
     }
-    upMillis += HostTimings.CHECKUP_MILLIS;
+    upMillis += periodMillis();
     // A replica whose group has no leader never finishes loading.
     boolean isLoaded =
         (openedReplicas > 0 && loadedReplicas == openedReplicas)

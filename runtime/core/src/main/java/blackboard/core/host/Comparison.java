@@ -47,6 +47,11 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
     return lagging(0.5).isPresent();
   }
 
+  /** A node that has heard no partner has only its own figure to go by. */
+  int usualStretchPercent() {
+    return partners.isEmpty() ? own.stretchPercent() : usual(Vitals::stretchPercent);
+  }
+
   private Optional<Gauge> lagging(double leastLag) {
     if (partners.isEmpty()) {
       return Optional.empty();

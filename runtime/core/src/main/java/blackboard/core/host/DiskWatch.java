@@ -76,7 +76,7 @@ final class DiskWatch {
     long logMillis = storage.logStallMillis();
     long longestMillis = Math.max(logMillis, storage.choreStallMillis());
     // Where beats are slow, it takes longer to hear that the partners wait too.
-    int leastMillis = HUNG_DISK_MILLIS + (links.isCrowded() ? 2 * links.beatMillis() : 0);
+    int leastMillis = HUNG_DISK_MILLIS + (links.beatsSlowly() ? 2 * links.beatMillis() : 0);
     return logMillis >= leastMillis || longestMillis >= LONG_HUNG_DISK_MILLIS ? longestMillis : 0;
   }
 }

@@ -36,4 +36,12 @@ record Facilities(
     ImageQueue images,
     Successions successions,
     Consumer<Replica> flushAtEndOfTurn,
-    NodeRoom room) {}
+    NodeRoom room) {
+  /** Beyond this, a timer that was set in a famine would outlast it by many seconds. */
+  private static final int MOST_SLOWDOWN = 5;
+
+  /** How many times as long as usual the replicas' timers take. No promise rests on any of them. */
+  int slowdown() {
+    return Math.min(links.slowdown(), MOST_SLOWDOWN);
+  }
+}

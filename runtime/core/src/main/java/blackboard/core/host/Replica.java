@@ -550,7 +550,7 @@ final class Replica implements Environment {
   @Override
   public void schedule(long delayMillis, Runnable job) {
     loop.schedule(
-        delayMillis,
+        delayMillis * shared.slowdown(),
         () -> {
           if (!closed) {
             job.run();

@@ -84,7 +84,7 @@ final class StandbyLinks {
 
   private Stream<Integer> wanted() {
     // Small heaps have no room for links that they may never use.
-    if (!owner.isLargeCluster() || links.isCrowded() || sincePostMillis >= BUSY_MEMORY_MILLIS) {
+    if (!owner.isLargeCluster() || links.beatsSlowly() || sincePostMillis >= BUSY_MEMORY_MILLIS) {
       return Stream.empty();
     }
     Stream<Group> children = replicas.stream().flatMap(replica -> replica.children().stream());

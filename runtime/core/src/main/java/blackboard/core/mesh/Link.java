@@ -243,6 +243,7 @@ final class Link implements Network.Receiver {
   /** Whether the peer may have sent something since this node's last beat. */
   private boolean isBeatAwaited() {
     return inbound != null
+        && sentPromiseMillis <= HostTimings.IDLE_BEAT_MILLIS
         && (hasReadSinceBeat || inbound.receivedBytes() != bytesAtBeat || !inbound.isReading())
         && rhythm.beatsOnDemand();
   }
@@ -342,9 +343,11 @@ final class Link implements Network.Receiver {
     delivery.tick(millis);
     lostBeats.tick(millis);
     sinceBeatMillis += millis;
-    if (sinceBeatMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
+    // A tick that has just become longer must not break the last promise.
+    int waitedMillis = sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
+    if (waitedMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
       int nextMillis = links.beatMillis(node);
-      if (sinceBeatMillis >= Math.min(sentPromiseMillis, nextMillis) || isBeatAwaited()) {
+      if (waitedMillis >= Math.min(sentPromiseMillis, nextMillis) || isBeatAwaited()) {
         sendBeat(nextMillis);
       }
     }
@@ -477,7 +480,7 @@ final class Link implements Network.Receiver {
     }
     // No patience would have bridged a longer gap.
     if (welcomed && silentMillis <= rhythm.mostPatienceMillis()) {
-      hiccups.note(silentMillis - heardPromiseMillis);
+      hiccups.note(silentMillis - Math.max(heardPromiseMillis, rhythm.beatMillis()));
     }
     countIfLost(beat);
     silentMillis = 0;

@@ -31,7 +31,7 @@ final class SpeedMeter implements IntFunction<Processor> {
   /** One long stall says little of the next moment, so it counts as no more instants than this. */
   private static final int MOST_MISSED_AT_ONCE = 4;
 
-  /** The waits of a process that runs for less than this share of the time hold nobody up. */
+  /** A process counts as needing at least this, since the waits of an idle one hold nobody up. */
   private static final double LEAST_CORES = 0.05;
 
   private final Pool thread;
@@ -74,7 +74,7 @@ final class SpeedMeter implements IntFunction<Processor> {
     long ran = times.ranNanos();
     latest =
         new Processor(
-            ran < LEAST_CORES * elapsedNanos ? 100 : (int) (100 + 100 * times.waitedNanos() / ran),
+            (int) (100 + 100 * times.waitedNanos() / Math.max(ran, LEAST_CORES * elapsedNanos)),
             Math.max(missedPercent, host.takePercent(elapsedNanos)),
             (int) (100 * ran / elapsedNanos / cores));
     reading.set(false);
