@@ -198,16 +198,7 @@ final class Nemesis {
       }
       case SLOW_LINK ->
           later(world.network().delay(node.address(), dice.spread(20 * MILLIS, 400 * MILLIS)));
-      case SLOW_PROCESSOR -> {
-        // One draw, so that a seed's other faults stay as they are.
-        int factor = (int) dice.spread(2, 50);
-        node.starveOfProcessor(factor);
-        node.stealTime(factor % 2 == 0 ? 0 : 15 + factor);
-        later(() -> {
-          node.starveOfProcessor(1);
-          node.stealTime(0);
-        });
-      }
+      case SLOW_PROCESSOR -> slowDownProcessor(node, (int) dice.spread(2, 50));
       case FAILED_SYNC -> node.disk.failNextSync(true);
       case FULL_HEAP -> {
         if (dice.chance(0.3)) {
@@ -305,6 +296,22 @@ final class Nemesis {
       replicated &= !cluster.map().orElseThrow().spaces().isEmpty();
     }
     return replicated;
+  }
+
+  /** The one draw also chooses the kind, so that a seed's other faults stay as they are. */
+  private void slowDownProcessor(SimNode node, int factor) {
+    if (factor % 3 == 0) {
+      List<SimNode> all = List.copyOf(cluster.nodes());
+      all.forEach(it -> it.shareCoreAmong(factor));
+      later(() -> all.forEach(it -> it.shareCoreAmong(1)));
+      return;
+    }
+    node.starveOfProcessor(factor);
+    node.stealTime(factor % 3 == 1 ? 0 : 15 + factor);
+    later(() -> {
+      node.starveOfProcessor(1);
+      node.stealTime(0);
+    });
   }
 
   private void lose(SimNode node) {

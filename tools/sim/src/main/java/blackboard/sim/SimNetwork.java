@@ -45,6 +45,7 @@ final class SimNetwork {
   private final Dice dice;
   private final Weather weather;
   private final Coverage coverage;
+  private long dialCount;
   private final Map<String, Listener> listeners = new HashMap<>();
   private final Map<String, String> misdirected = new HashMap<>();
   private final Set<String> withoutPower = new HashSet<>();
@@ -79,6 +80,7 @@ final class SimNetwork {
   }
 
   Connection connect(SimProcess from, String address, Receiver receiver) {
+    dialCount++;
     End end = new End(from, address, receiver);
     if (!from.alive()) {
       end.close();
@@ -93,6 +95,10 @@ final class SimNetwork {
           }
         });
     return end;
+  }
+
+  long dialCount() {
+    return dialCount;
   }
 
   /** Stalls all that some addresses send to others, until the result is run. Cuts may overlap. */

@@ -94,7 +94,7 @@ final class SimNode {
   private int workerSlowdown = 1;
   private int processorStretch = 1;
   private int stolenPercent;
-  private long thefts;
+  private long spells;
   int busyPercent;
   private int stepsToLive;
 
@@ -455,14 +455,22 @@ final class SimNode {
   /** Its machine stands still for this share of the time, a few milliseconds at once. */
   void stealTime(int percent) {
     stolenPercent = percent;
-    steal(++thefts);
+    standStillNowAndThen(percent, 15 * Timeline.MILLIS, ++spells);
   }
 
-  private void steal(long theft) {
-    if (theft == thefts && stolenPercent > 0) {
-      long nanos = world.dice().spread(Timeline.MILLIS, 15 * Timeline.MILLIS);
+  /** So many processes share its core that all its threads wait, for longer the more there are. */
+  void shareCoreAmong(int processes) {
+    processorStretch = processes;
+    standStillNowAndThen(100 - 100 / processes, processes * 15 * Timeline.MILLIS, ++spells);
+  }
+
+  private void standStillNowAndThen(int percent, long mostNanos, long spell) {
+    if (spell == spells && percent > 0) {
+      long nanos = world.dice().spread(Timeline.MILLIS, mostNanos);
       Optional.ofNullable(process).ifPresent(it -> it.standStill(nanos));
-      world.timeline().after(nanos * 100 / stolenPercent, () -> steal(theft));
+      world
+          .timeline()
+          .after(nanos * 100 / percent, () -> standStillNowAndThen(percent, mostNanos, spell));
     }
   }
 

@@ -137,7 +137,7 @@ class IdleBeatsTest {
 
     private void tick() {
       process.schedule(links.beatMillis(), this::tick);
-      links.tick();
+      links.tick(links.beatMillis());
     }
 
     @Override

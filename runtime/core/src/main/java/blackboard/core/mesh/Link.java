@@ -354,7 +354,8 @@ final class Link implements Network.Receiver {
     if (outbound == null) {
       return;
     }
-    silentMillis += millis;
+    // Patience has already shrunk with a tick that has just become shorter.
+    silentMillis += Math.min(millis, rhythm.beatMillis());
     if (silentMillis > rhythm.closingMillis(patienceMillis())) {
       closeInbound();
       fail("it has stopped answering");

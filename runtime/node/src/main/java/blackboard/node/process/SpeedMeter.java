@@ -34,6 +34,9 @@ final class SpeedMeter implements IntFunction<Processor> {
   /** A process counts as needing at least this, since the waits of an idle one hold nobody up. */
   private static final double LEAST_CORES = 0.05;
 
+  /** A process that loses this much may be idle only because it has given its leads away. */
+  private static final int NOTABLE_PERCENT = 10;
+
   private final Pool thread;
   private final int cores;
   private final AtomicBoolean reading = new AtomicBoolean();
@@ -46,6 +49,9 @@ final class SpeedMeter implements IntFunction<Processor> {
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
   private long readAtNanos = System.nanoTime();
+
+  /** The wakings would be much of what an idle process does, or one that hardly gets a core. */
+  private boolean isWorthWaking;
 
   SpeedMeter(int cores, Consumer<Throwable> failed) {
     this.thread = new Pool("speed", 1, failed);
@@ -67,7 +73,7 @@ final class SpeedMeter implements IntFunction<Processor> {
   }
 
   private void read(long startNanos, long gapNanos) {
-    int missedPercent = 100 * countMissedInstants(startNanos, gapNanos) / INSTANTS;
+    int missedPercent = isWorthWaking ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
     RunQueue.Times times = queue.take();
     long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
     readAtNanos += elapsedNanos;
@@ -77,11 +83,12 @@ final class SpeedMeter implements IntFunction<Processor> {
             (int) (100 + 100 * times.waitedNanos() / Math.max(ran, LEAST_CORES * elapsedNanos)),
             Math.max(missedPercent, host.takePercent(elapsedNanos)),
             (int) (100 * ran / elapsedNanos / cores));
+    isWorthWaking = ran >= LEAST_CORES * elapsedNanos || missedPercent >= NOTABLE_PERCENT;
     reading.set(false);
   }
 
   /** It leaves out what the process does to itself: collections, and waits behind its threads. */
-  private int countMissedInstants(long startNanos, long gapNanos) {
+  private int countMissed(long startNanos, long gapNanos) {
     int missed = 0;
     try (var waits = new RunQueue.OwnWaits()) {
       for (long next = 1; next <= INSTANTS && !stopped; ) {
