@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +45,7 @@ final class LocalSpace implements Surroundings {
   private final LeftOutBags leftOut;
   private final OldStateBudget oldStates;
   private final Supplier<FormatLevel> level;
+  private final IntSupplier slowdown;
   private final AgreedClock clock;
   private final Runnable wake;
   private final Quota quota;
@@ -86,6 +88,7 @@ final class LocalSpace implements Surroundings {
       LeftOutBags leftOut,
       OldStateBudget oldStates,
       Supplier<FormatLevel> level,
+      IntSupplier slowdown,
       AgreedClock clock,
       Runnable wake) {
     wanted = spec;
@@ -95,6 +98,7 @@ final class LocalSpace implements Surroundings {
     this.leftOut = leftOut;
     this.oldStates = oldStates;
     this.level = level;
+    this.slowdown = slowdown;
     this.clock = clock;
     this.wake = wake;
     quota = new Quota(parts.memory());
@@ -349,6 +353,11 @@ final class LocalSpace implements Surroundings {
     List<Placement> known = placements;
     return known.isEmpty()
         || !known.get(other).holders().containsAll(known.get(partition).holders());
+  }
+
+  @Override
+  public int slowdown() {
+    return slowdown.getAsInt();
   }
 
   @Override

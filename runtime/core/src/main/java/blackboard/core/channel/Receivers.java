@@ -429,7 +429,7 @@ public final class Receivers {
       nextIdleAckMillis = Math.min(nextIdleAckMillis, context.clockMillis + IDLE_ACK_MILLIS);
     } else if (owedAck.add(receiver)) {
       receiver.owedSinceMillis = context.clockMillis;
-      nextAckMillis = Math.min(nextAckMillis, context.clockMillis + ACK_MILLIS);
+      nextAckMillis = Math.min(nextAckMillis, context.clockMillis + context.slowdown * ACK_MILLIS);
     }
     return arrival.bytes.length;
   }

@@ -481,7 +481,7 @@ public final class Senders implements Post {
           Math.max(
               POKE_MILLIS_PER_CHANNEL,
               surroundings.quota().replicaCount() / REPLICAS_PER_POKE_MILLI);
-      long patienceMillis = Math.max(POKE_MILLIS, channelMillis * busyCount());
+      long patienceMillis = context.slowdown * Math.max(POKE_MILLIS, channelMillis * busyCount());
       for (Sender sender : unacknowledged) {
         if (context.clockMillis - sender.heardMillis
             >= patienceMillis + (patient.contains(sender) ? DEFERRED_POKE_MILLIS : 0)) {
@@ -490,7 +490,7 @@ public final class Senders implements Post {
         }
       }
       nextPokeMillis =
-          unacknowledged.isEmpty() ? Long.MAX_VALUE : context.clockMillis + POKE_MILLIS / 2;
+          unacknowledged.isEmpty() ? Long.MAX_VALUE : context.clockMillis + context.slowdown * POKE_MILLIS / 2;
     }
     return nextPokeMillis;
   }

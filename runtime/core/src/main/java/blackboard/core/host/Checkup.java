@@ -31,6 +31,7 @@ final class Checkup {
   private final Owner owner;
   private final Limp limp = new Limp();
   private final Durations syncs = new Durations();
+  private boolean wasStarved;
   private boolean syncing;
   private long syncNanos;
   private int lastSyncMillis;
@@ -77,9 +78,20 @@ final class Checkup {
       return false;
     }
     examine();
+    noteStarvation();
     startNanos = loop.nanos();
     tickedMillis = 0;
     return true;
+  }
+
+  private void noteStarvation() {
+    if (wasStarved != (links.slowdown() > 1)) {
+      wasStarved = !wasStarved;
+      owner.note(
+          wasStarved
+              ? "this node and its partners wait for cores, so it beats and gives up more slowly"
+              : "this node beats at its usual pace again");
+    }
   }
 
   private int periodMillis() {

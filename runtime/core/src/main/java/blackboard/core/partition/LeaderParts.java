@@ -253,6 +253,7 @@ final class LeaderParts {
     long epochMillis = surroundings.epochMillis();
     long nanos = surroundings.nanos();
     context.clockMillis = Math.max(context.clockMillis, millisAt(nanos));
+    context.slowdown = surroundings.slowdown();
     if (context.wallClock.set(epochMillis, context.clockMillis, context.store) && engine != null) {
       engine.followWallClock();
     }

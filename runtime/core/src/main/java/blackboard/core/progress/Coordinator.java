@@ -19,6 +19,7 @@ public final class Coordinator {
   private final Announcer announcer;
   private final Switching switching;
   private final long repeatMillis;
+  private int slowdown = 1;
 
   /** When to ask each tier again. */
   private final long[] probeMillis;
@@ -129,6 +130,11 @@ public final class Coordinator {
     return announcer.cleanSince();
   }
 
+  /** Has it wait so many times as long before it asks again. */
+  public void slowDown(int factor) {
+    slowdown = factor;
+  }
+
   /** Acts on the reports that were just observed. */
   public Decision decide(
       CoordinatorState standing,
@@ -165,7 +171,7 @@ public final class Coordinator {
       boolean waiting = unfinished && !anew && phase.equals(last.phases().get(tier));
       boolean again = waiting && probeMillis[tier] <= nowMillis;
       if (again || !waiting) {
-        probeMillis[tier] = nowMillis + repeatMillis;
+        probeMillis[tier] = nowMillis + slowdown * repeatMillis;
       }
       Report report = phase.joint() ? Report.sum(reports) : reports.get(tier);
       long passed = report.hasPassedCut() ? phase.cut() : Signal.NO_CUT;

@@ -17,6 +17,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public int slowdown() {
+    return node.slowdown();
+  }
+
+  @Override
   public int pulse() {
     return node.pulse();
   }

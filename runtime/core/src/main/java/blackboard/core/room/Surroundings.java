@@ -67,6 +67,11 @@ public interface Surroundings {
     return FormatLevel.NEWEST;
   }
 
+  /** How many times as long as usual to wait before asking again, since the nodes are starved. */
+  default int slowdown() {
+    return 1;
+  }
+
   /** The space's part of the node's memory. */
   Quota quota();
 

@@ -41,6 +41,9 @@ public final class Context {
    */
   public long clockMillis;
 
+  /** How many times as long as usual to wait before asking another partition again. */
+  public int slowdown = 1;
+
   /** The same clock, running. */
   public LongSupplier runningClock = () -> clockMillis;
 
