@@ -6,7 +6,7 @@ package blackboard.core.mesh;
  * what little processor time there is, and mistake every wait for a death.
  */
 final class Starvation {
-  private static final int[] FACTORS = {1, 2, 5, 10};
+  private static final int[] FACTORS = {1, 2, 5, 10, 20};
 
   /**
    * Each factor needs so many times as much stretch. A node that merely fills its own cores stays
