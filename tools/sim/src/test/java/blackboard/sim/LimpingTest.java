@@ -94,6 +94,7 @@ class LimpingTest {
     work(8);
     List<SimNode> before = leaders();
     script.cluster.nodes().forEach(node -> node.busyPercent = 80);
+    work(1);
     script.leader(script.partition(0)).stealTime(36);
     work(5);
     assertThat(script.health().slowNodes()).hasSize(1);
@@ -106,7 +107,10 @@ class LimpingTest {
     SimNode victim = script.leader(script.partition(0));
     script.placement(script.partition(0)).replicas().stream()
         .map(script.cluster::node)
-        .forEach(node -> node.stealTime(node.equals(victim) ? 40 : 35));
+        .filter(node -> !node.equals(victim))
+        .forEach(node -> node.stealTime(35));
+    work(1);
+    victim.stealTime(40);
     script.runFor(20 * SECONDS);
     assertThat(script.leader(script.partition(0))).isSameAs(victim);
   }
