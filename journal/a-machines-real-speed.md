@@ -52,3 +52,29 @@ One verdict for all gauges keeps one path for status, readers and relays. Each g
 ## Sound nodes that limped in the simulator
 
 Ten of 40 seeds had one. A simulated clock leaps by up to 0.3 ms whenever a worker reads it, so the busiest node's ran up to three times too fast, and it saw late ticks and long round trips. With true clocks none of the eight that the test tries limps.
+
+## Starved nodes
+
+84 nodes of 220 MB took a write of 100 jobs twice a second, and a write of one job each second. They had five cores for 40 s, and then one for 60 s. That load needs nearly five cores, a quarter of them for compiling.
+
+**Why they took each other for slow.** A node that ran for less than 5% of a core reported no waits at all. On one core each ran for about 1%, so those that waited sixty times as long as they ran stood beside partners that seemed idle. The figure now has no such step.
+
+**One factor.** The waits that a node shares with most of its partners give a factor, by which its tick, its replicas' timers and its partitions' repeated questions slow down. Beats already promised the next one, so no format changed.
+
+| Each row adds to the last; one run each | Called slow | Links given up | Single writes that failed | Single writes saved in each 10 s on one core | Wide writes saved there, of 20 |
+|---|--:|--:|--:|---|---|
+| 0.6.0 | 205 | 289 | 6 of 120 | 4, 4, 8, 7, 3, 6 | 2, 1, 0, 0, 0, 0 |
+| The figure without its step; beats and timers up to ten times slower | 27 | 387 | 2 | not counted | |
+| The client's patience, pokes and probes; an idle meter rests | 7 | 534 | 0 | not counted | |
+| Up to twenty times slower, and [admission by delay](admission-by-delay.md) | 3 | 114 | 0 | 6, 10, 10, 13, 9, 10 | 7, 4, 1, 0, 0, 0 |
+
+**Wide writes still fail.** One needs about 58 leaders to commit within 10 s. Each node gets 12 ms of the core in a second, so a collection of 30 ms stops it for 2.5 s, and some leader is nearly always in one or behind its own work.
+The core went to the loops (37%), workers (26%), compilers (16%) and collectors (7%). The "five idle cores" of that cluster are likewise its cold code at work: it was 4.4 cores for 1,000 tasks a second after three minutes.
+
+What failed on the way:
+
+- When the tick became shorter, the last long one was counted as silence against the new, short patience. The simulator showed six elections as the cores came back.
+- The client first went by the quicker of a node's last two answers. Starved nodes answer some calls at once, so it never slowed down, and dialled 4,062 times in a simulated minute. By the second slowest recent ping it dials under 20 times.
+- The meter's wakings cost 0.2 of a core among 84 nodes, and 0.07 of the one core. It now rests while a process is idle and loses nothing, which leaves 0.01.
+
+Handovers were not paced. They came from false verdicts, and leads that move together stop a run once in place of several times.

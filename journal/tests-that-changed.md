@@ -60,3 +60,10 @@ The same reader changed `Traffic.observe` in `tools/kafka`, which read only the 
 
 `FullSpaceTest.aRestoreMayFillMoreThanTasksCould` now drops the small cluster's own empty space before it restores. It demanded that a restore fill the reserve beside a live space, which stops that space's writes.
 Its demands on a restore that is alone are the same, and `aRestoreThatWouldStopALiveSpacesWritesIsRefused` covers the other case. Nobody else has checked that.
+
+## Stolen time
+
+Not yet checked by a second reader.
+
+- `OtherSpeedsTest` expected sound nodes to limp. That came from [the simulator's leaping clocks](a-machines-real-speed.md#sound-nodes-that-limped-in-the-simulator), so it now demands that none limps with true ones.
+- Two new cases of `LimpingTest` made followers busy or slow in the same instant as the leader. The leader could then act 50 ms before their beats told of it, which depends on the history. The followers now change a second earlier.
