@@ -35,7 +35,8 @@ final class Lateness {
 
   boolean isKnown(long nowNanos) {
     pings.removeIf(ping -> nowNanos - ping.forgottenAtNanos > 0);
-    return !pings.isEmpty() || (bestNanos != Long.MAX_VALUE && nowNanos - heardAtNanos < MEMORY_NANOS);
+    return !pings.isEmpty()
+        || (bestNanos != Long.MAX_VALUE && nowNanos - heardAtNanos < MEMORY_NANOS);
   }
 
   /** That of the second slowest ping. */

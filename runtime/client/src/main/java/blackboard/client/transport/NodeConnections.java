@@ -175,7 +175,8 @@ public final class NodeConnections {
     this.network = network;
     this.usualTickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
     this.tickMillis = usualTickMillis;
-    this.detours = new ClientDetours(network, () -> tickMillis, () -> ping(LARGE_ECHO), this::workingWay);
+    this.detours =
+        new ClientDetours(network, () -> tickMillis, () -> ping(LARGE_ECHO), this::workingWay);
   }
 
   private byte[] ping(byte[] request) {

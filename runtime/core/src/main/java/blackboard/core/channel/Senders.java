@@ -490,7 +490,9 @@ public final class Senders implements Post {
         }
       }
       nextPokeMillis =
-          unacknowledged.isEmpty() ? Long.MAX_VALUE : context.clockMillis + context.slowdown * POKE_MILLIS / 2;
+          unacknowledged.isEmpty()
+              ? Long.MAX_VALUE
+              : context.clockMillis + context.slowdown * POKE_MILLIS / 2;
     }
     return nextPokeMillis;
   }
