@@ -69,7 +69,7 @@ Ten of 40 seeds had one. A simulated clock leaps by up to 0.3 ms whenever a work
 | Up to twenty times slower, and [admission by delay](admission-by-delay.md) | 3 | 114 | 0 | 6, 10, 10, 13, 9, 10 | 7, 4, 1, 0, 0, 0 |
 
 **Wide writes still fail.** One needs about 58 leaders to commit within 10 s. Each node gets 12 ms of the core in a second, so a collection of 30 ms stops it for 2.5 s, and some leader is nearly always in one or behind its own work.
-The core went to the loops (37%), workers (26%), compilers (16%) and collectors (7%). The "five idle cores" of that cluster are likewise its cold code at work: it was 4.4 cores for 1,000 tasks a second after three minutes.
+The core went to the loops (37%), workers (26%), compilers (16%) and collectors (7%). The "five idle cores" of that cluster are likewise its cold code at work: 1,000 tasks a second took over four cores throughout.
 
 What failed on the way:
 

@@ -41,7 +41,7 @@ final class Starvation {
 
   private static int stepFor(long stretchPercent) {
     int step = FACTORS.length - 1;
-    while (step > 0 && stretchPercent < FACTORS[step] * STRETCH_PERCENT_PER_FACTOR) {
+    while (step > 0 && stretchPercent < (long) FACTORS[step] * STRETCH_PERCENT_PER_FACTOR) {
       step--;
     }
     return step;
