@@ -89,6 +89,20 @@ class LimpingTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void theFollowerThatIsWellSucceedsADeadLeader(int slow, int well) {
+    work(2);
+    List<Integer> holders = script.placement(script.partition(0)).replicas();
+    script.cluster.node(holders.get(slow)).stealTime(30);
+    work(2);
+    script.cluster.node(holders.getFirst()).kill();
+    while (script.cluster.leader(script.partition(0)).isEmpty()) {
+      script.runFor(MILLIS);
+    }
+    assertThat(script.leader(script.partition(0)).id()).isEqualTo(holders.get(well));
+  }
+
   @Test
   void aBusyNodeIsHandedNothing() {
     work(8);

@@ -573,6 +573,11 @@ final class Replica implements Environment {
   }
 
   @Override
+  public boolean isFitToLead() {
+    return shared.checkup().isFitToLead();
+  }
+
+  @Override
   public void elected(boolean handedOver) {
     shared.successions().count(handedOver);
   }

@@ -104,8 +104,11 @@ final class Elections {
   }
 
   void leaderLost(int leader) {
-    standAfter(
-        (long) rank(raft.self, leader) * HostTimings.ELECTION_TURN_MILLIS + environment.random(5));
+    // One that is not fit stands last, or the group would stop again for a handover.
+    long turn =
+        rank(raft.self, leader)
+            + (environment.isFitToLead() ? 0L : raft.members().voters().size() - 1L);
+    standAfter(turn * HostTimings.ELECTION_TURN_MILLIS + environment.random(5));
     AskVote early = refused;
     refused = null;
     if (early != null && refusedNode != leader && !raft.gone().contains(refusedNode)) {

@@ -25,6 +25,11 @@ public interface Environment {
   /** Asks for {@link Raft#flush} once the events that are ready now have been handled. */
   void flushSoon();
 
+  /** False if this node would hand a lead on as soon as it had won it. */
+  default boolean isFitToLead() {
+    return true;
+  }
+
   /** This replica succeeds another leader, at its request or because it was lost. */
   default void elected(boolean handedOver) {}
 
