@@ -461,7 +461,7 @@ final class SimNode {
   /** So many processes share its core that all its threads wait, for longer the more there are. */
   void shareCoreAmong(int processes) {
     processorStretch = processes;
-    standStillNowAndThen(100 - 100 / processes, processes * 15 * Timeline.MILLIS, ++spells);
+    standStillNowAndThen(100 - 100 / processes, 15 * Timeline.MILLIS * processes, ++spells);
   }
 
   private void standStillNowAndThen(int percent, long mostNanos, long spell) {
