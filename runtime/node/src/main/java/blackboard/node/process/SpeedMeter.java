@@ -80,7 +80,11 @@ final class SpeedMeter implements IntFunction<Processor> {
     long ran = times.ranNanos();
     latest =
         new Processor(
-            (int) (100 + 100 * times.waitedNanos() / Math.max((double) ran, LEAST_CORES * elapsedNanos)),
+            (int)
+                (100
+                    + 100
+                        * times.waitedNanos()
+                        / Math.max((double) ran, LEAST_CORES * elapsedNanos)),
             Math.max(missedPercent, host.takePercent(elapsedNanos)),
             (int) (100 * ran / elapsedNanos / cores));
     isWorthWaking = ran >= LEAST_CORES * elapsedNanos || missedPercent >= NOTABLE_PERCENT;
