@@ -32,7 +32,18 @@ With counts, on the upper cells of a grid of 4 million edges, it takes **61% of 
 The chosen form saves some 40 ns for each word over one write and four applications, so 2 to 4 µs an update. Its extra bytes in small cells cost an estimated 0.6 µs.
 
 **Wrong guesses.** That a count is free: ending a loop and starting another costs 80 ns, as much as twenty steps. So a writer does not look for repeats.
-It counts those that a task states with `InPlace.Ints.add`, as wide cells do. And that removing branches would be enough: with one byte a step, the arithmetic that replaces them is 40 instructions.
+It counts those that a task states with `InPlace.Ints.add`, as wide cells do, and those in long arrays. And that removing branches would be enough: with one byte a step, the arithmetic that replaces them is 40 instructions.
+
+## Long arrays
+
+At first only stated repeats were counted. A replay of the top of 160 million edges, with cells of 350 to 1,160 vertices, then showed *more* bytes than before, since the smaller of those cells set their times one by one.
+So an array of 16,384 words or more now has its repeats found. The three builds ran side by side, and had the same checksum:
+
+| | Bytes of patches | All tasks of a run of 11,000, and of 4,000, ms |
+|---|--:|--:|
+| The first form | 100% | 211, 151 |
+| Stated repeats only | 115% | 212, 149 |
+| **And those of long arrays** | 64% | 202, 153 |
 
 ## Both forms stay
 

@@ -48,7 +48,9 @@ So `Dense` is deleted too; it is in history before "Eliminate every cell in a sq
 | And passing over columns that no pivot reaches | 0.50, 0.91 | 2.9, 5.6 | 11.0, 20.1 | 26, 37 |
 | **And eight panels over a strip of columns at a time** | 0.54, 0.93 | 2.8, 5.6 | 8.8, 19.8 | 19, 38 |
 
-The last two columns have two cells and one. Where `WideRepair` takes over was chosen against `Dense`, and should now be later. That needs a capture of the top, and was not done.
+The last two columns have two cells and one. 
+**Where `WideRepair` takes over stays as it was.** On the top of 160 million edges, all tasks of a run of 11,000 took 174 ms with it and 161 with squares alone, and of a run of 4,000, 131 and 135.
+Cells with a narrow boundary were up to twice as fast in a square, and those with a wide one up to 45% slower. Squares also send their parents more bytes. The widest cells of two billion edges were not tried.
 
 ## What failed, and what was not built
 

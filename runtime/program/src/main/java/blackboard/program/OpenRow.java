@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class OpenRow implements InPlace<Object> {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  /** In a shorter array few neighbours change alike, and counting them costs more than it saves. */
+  private static final int LEAST_WORDS_TO_COUNT = 1 << 14;
+
   private static final long[] NO_MARKS = {};
   private static final int[] NO_WORDS = {};
 
@@ -258,11 +261,11 @@ public final class OpenRow implements InPlace<Object> {
 
     void addTo(Patch.Writer patch) {
       if (additions != null) {
-        additions.forEach((first, length, amount) -> {
-          if (amount != 0) {
-            patch.addToEach(start - offset + first * Integer.BYTES, length, amount);
-          }
-        });
+        additions.forEach((first, words, amount) -> addStretch(patch, first, words, amount));
+      }
+      if (count >= LEAST_WORDS_TO_COUNT) {
+        addCountedTo(patch);
+        return;
       }
       for (int i = 0; i < marks.length; i++) {
         for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
@@ -272,6 +275,32 @@ public final class OpenRow implements InPlace<Object> {
             patch.add(start - offset + index * Integer.BYTES, amount);
           }
         }
+      }
+    }
+
+    /** Adds the marked words, with neighbours that change alike as one. */
+    private void addCountedTo(Patch.Writer patch) {
+      int first = 0;
+      int end = 0;
+      int shared = 0;
+      for (int i = 0; i < marks.length; i++) {
+        for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
+          int index = i << 6 | Long.numberOfTrailingZeros(bits);
+          int amount = newer[index] - stored(index);
+          if (index != end || amount != shared) {
+            addStretch(patch, first, end - first, shared);
+            first = index;
+            shared = amount;
+          }
+          end = index + 1;
+        }
+      }
+      addStretch(patch, first, end - first, shared);
+    }
+
+    private void addStretch(Patch.Writer patch, int first, int words, int amount) {
+      if (amount != 0) {
+        patch.addToEach(start - offset + first * Integer.BYTES, words, amount);
       }
     }
 

@@ -1,5 +1,7 @@
 package blackboard.program;
 
+import blackboard.wire.space.Patch;
+import blackboard.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
@@ -33,6 +35,25 @@ class OpenRowTest {
       change(row.ints(counts -> ((Counts) counts).first()), model.first());
       assertThat(row.toBytes()).isEqualTo(type.codec().encode(model));
     }
+  }
+
+  @Test
+  void neighboursThatAreSetAlikeInALongArrayShareAStep() {
+    var model = new Counts(1, new int[0], random.ints(50_000).toArray());
+    byte[] bytes = type.codec().encode(model);
+    var row = new OpenRow(type, bytes, 0, bytes.length, () -> {});
+    InPlace.Ints stored = row.ints(counts -> ((Counts) counts).last());
+    int amount = 1;
+    for (int index = 0; index < stored.length(); index++) {
+      amount = random.nextInt(20) == 0 ? random.nextInt(5) : amount;
+      if (random.nextInt(50) > 0) {
+        model.last()[index] += amount;
+        stored.set(index, model.last()[index]);
+      }
+    }
+    byte[] patch = row.patch(FormatLevel.NEWEST);
+    assertThat(Patch.apply(bytes, patch)).isEqualTo(type.codec().encode(model));
+    assertThat(patch.length).isLessThan(stored.length() / 4);
   }
 
   private void change(InPlace.Ints stored, int[] model) {
