@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class OpenRow implements InPlace<Object> {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   /** In a shorter array few neighbours change alike, and counting them costs more than it saves. */
   private static final int LEAST_WORDS_TO_COUNT = 1 << 14;
 

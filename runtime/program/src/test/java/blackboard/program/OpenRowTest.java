@@ -1,13 +1,13 @@
 package blackboard.program;
 
-import blackboard.wire.space.Patch;
-import blackboard.wire.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
 import blackboard.api.InPlace;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.space.Patch;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
