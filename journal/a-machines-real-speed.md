@@ -33,6 +33,9 @@ Stolen time and waits cannot be one figure. On two cores at a quarter of full lo
 
 A wrong guess: the margin for stolen time first grew with the node's own waits. But each SIGCONT wakes every thread at once, the node read waits of 800%, and its margin hid the theft.
 
+Another: `/proc/stat`'s figure was first taken as a share of the time that cores were wanted. On 48 idle virtual machines, each waking of a core counts as stolen. They read 15 to 77%, and 44 were called slow within six minutes.
+It is now a share of all the cores' time, which was 0 to 15% there, and an idle node reports none. That has not been tried on such machines.
+
 ## The verdict
 
 These are from a model of two billion edges at 400,000 updates a second, with eight seeds. Differences under a fifth mean little.
@@ -48,6 +51,24 @@ These are from a model of two billion edges at 400,000 updates a second, with ei
 
 Half a second was built first. When all six simulated nodes began to lose time together, three called themselves slow before the others had spoken.
 One verdict for all gauges keeps one path for status, readers and relays. Each gauge is now a margin and a factor, in place of seven constants and a second rule for followers that limp too.
+
+## On real processes
+
+The aim was that one node of six which loses 36% of its time raises freshness p99 by at most a quarter, and leaves acknowledgements under 100 ms. **That held in some runs only, and no run showed a gain.** Figures are p99s in ms, sound and then robbed.
+
+| 20 million edges, 80,000 updates a second, stops of 5 ms, 30 s each | Freshness | Acknowledgements |
+|---|---|---|
+| Before | 631, 610; 520, 778; 479, 578 | 74, 69; 66, 76; 59, 72 |
+| Now | 590, 1,253; 504, 717; 481, 578 | 98, 83; 64, 130; 63, 86 |
+
+`tools/stolen-time.sh` ran both at once, on the halves of one machine. The medians rose by 2 to 5%. But the old build gave up its leads too: on two cores, the threads that each SIGCONT wakes wait long enough for the old limit.
+So this rig does not tell the two apart, as it did on three cores under a heavier load. The two runs that miss were those in which the machine's own host kept its cores waiting for 16 and 24 s, against 2 s in the third. Their spikes were not traced.
+
+With stops of 15 ms, 10 million edges and 60,000 updates a second, phases of 25 s on one cluster gave 635, **594**, 518 and **541** for freshness, the robbed ones in bold. Acknowledgements took 89, **94**, 61 and **70**. The old build was not run so.
+
+## A node that limps stands last
+
+`LostMachineTest` lost 0.3 s in one seed: the node that won partition 0's election limped, and handed the lead on at its next checkup. With verdicts now common, such a node lets the other voters stand first.
 
 ## Sound nodes that limped in the simulator
 

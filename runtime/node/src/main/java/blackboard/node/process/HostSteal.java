@@ -11,9 +11,7 @@ import java.util.Objects;
 final class HostSteal {
   static final Path STAT = Path.of("/proc/stat");
 
-  private static final long NANOS_PER_JIFFY = 10_000_000;
-
-  private record Jiffies(long busy, long stolen) {}
+  private record Jiffies(long all, long stolen) {}
 
   private final Path stat;
   private Jiffies last;
@@ -24,15 +22,14 @@ final class HostSteal {
   }
 
   /**
-   * The stolen share of the time that the cores were wanted, since the last call. Each waking of an
-   * idle core loses a little, so at least one core counts as wanted.
+   * The stolen share of all the cores' time, since the last call. Each waking of an idle core loses
+   * a little, so its share of the busy time would be large on any machine with little to do.
    */
-  int takePercent(long elapsedNanos) {
+  int takePercent() {
     Jiffies before = last;
     last = read();
     long stolen = last.stolen - before.stolen;
-    long wanted = Math.max(last.busy - before.busy + stolen, elapsedNanos / NANOS_PER_JIFFY);
-    return Math.clamp(100 * stolen / Math.max(1, wanted), 0, 100);
+    return Math.clamp(100 * stolen / Math.max(1, last.all - before.all), 0, 100);
   }
 
   private Jiffies read() {
@@ -45,7 +42,7 @@ final class HostSteal {
               .mapToLong(Long::parseLong)
               .toArray();
       if (all.length == 8) {
-        return new Jiffies(all[0] + all[1] + all[2] + all[5] + all[6], all[7]);
+        return new Jiffies(Arrays.stream(all).sum(), all[7]);
       }
     } catch (IOException | NumberFormatException _) {
       // Not Linux.

@@ -34,6 +34,9 @@ final class SpeedMeter implements IntFunction<Processor> {
   /** A process counts as needing at least this, since the waits of an idle one hold nobody up. */
   private static final double LEAST_CORES = 0.05;
 
+  /** A process that uses less than this is idle. */
+  private static final double WORKING_CORES = 0.2;
+
   /** A process that loses this much may be idle only because it has given its leads away. */
   private static final int NOTABLE_PERCENT = 10;
 
@@ -50,8 +53,8 @@ final class SpeedMeter implements IntFunction<Processor> {
       ManagementFactory.getGarbageCollectorMXBeans();
   private long readAtNanos = System.nanoTime();
 
-  /** The wakings would be much of what an idle process does, or one that hardly gets a core. */
-  private boolean isWorthWaking;
+  /** An idle process loses nothing by it, and the wakings would be much of what it does. */
+  private boolean mindsTheft;
 
   SpeedMeter(int cores, Consumer<Throwable> failed) {
     this.thread = new Pool("speed", 1, failed);
@@ -73,21 +76,20 @@ final class SpeedMeter implements IntFunction<Processor> {
   }
 
   private void read(long startNanos, long gapNanos) {
-    int missedPercent = isWorthWaking ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
+    int missedPercent = mindsTheft ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
     RunQueue.Times times = queue.take();
     long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
     readAtNanos += elapsedNanos;
     long ran = times.ranNanos();
+    int hostsPercent = host.takePercent();
+    int stolenPercent = mindsTheft ? Math.max(missedPercent, hostsPercent) : 0;
+    double neededNanos = Math.max((double) ran, LEAST_CORES * elapsedNanos);
     latest =
         new Processor(
-            (int)
-                (100
-                    + 100
-                        * times.waitedNanos()
-                        / Math.max((double) ran, LEAST_CORES * elapsedNanos)),
-            Math.max(missedPercent, host.takePercent(elapsedNanos)),
+            (int) (100 + 100 * times.waitedNanos() / neededNanos),
+            stolenPercent,
             (int) (100 * ran / elapsedNanos / cores));
-    isWorthWaking = ran >= LEAST_CORES * elapsedNanos || missedPercent >= NOTABLE_PERCENT;
+    mindsTheft = ran >= WORKING_CORES * elapsedNanos || stolenPercent >= NOTABLE_PERCENT;
     reading.set(false);
   }
 
