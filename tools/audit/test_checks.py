@@ -28,6 +28,7 @@ import report
 from checks.quitters import left_by
 from checks.tickets import is_in_a_fault
 from checks.verdict import Record, answered, ids, received, scanned, sent
+from loads.releases import NEVER
 from local.hangups import ABANDONED
 
 DOCTORS = []
@@ -504,6 +505,11 @@ def the_new_map_answers_before_its_release(record):
     release["before"] = release["after"] = 2**62
 
 
+@breaks("release-exact")
+def the_new_map_answers_before_a_release_that_timed_out(record):
+    record["map.release"][-1] |= {"before": NEVER, "after": NEVER}
+
+
 @breaks("release-pages")
 def a_cursor_goes_on_in_the_next_map(record):
     route = answered(record["map.route"])[-1]
@@ -812,6 +818,14 @@ class CheckersTest(unittest.TestCase):
     def test_the_real_record_keeps_every_promise(self):
         self.assertEqual([], [name for name, verdict in self.verdicts.items() if not verdict.kept])
         self.assertEqual(self.verdicts.keys(), {promise for promise, _ in DOCTORS})
+
+    def test_a_release_that_timed_out_may_have_switched_or_not(self):
+        switched, unswitched = Copy(self.pickles), Copy(self.pickles)
+        switched["map.release"][-1]["after"] = NEVER
+        last = unswitched["map.release"][-1]
+        unswitched["map.release"].append({"before": last["after"], "after": NEVER, "attempts": []})
+        for record in switched, unswitched:
+            self.assertEqual([], [v.name for v in self.checkers["release-exact"](record) if not v.kept])
 
     def test_an_empty_record_keeps_none(self):
         for check in report.checkers(self.folder):

@@ -2,7 +2,7 @@
 
 from checks import roads
 from checks.verdict import Verdict, answered
-from loads.releases import MAPS
+from loads.releases import MAPS, NEVER
 
 
 def check(record, folder):
@@ -15,15 +15,17 @@ def check(record, folder):
         changes = roads.by_run(rows), roads.by_run(origins)
         wrong = [dict(roads.mistakes_in(folder / name, *changes, answers)) for name in MAPS]
         releases = record["map.release"]
-        switches(exact, sorted({answer["got"]["run"] for answer in answers}), wrong, releases)
+        runs = sorted({answer["got"]["run"] for answer in answers})
+        confirmed = sum(release["after"] != NEVER for release in releases)
+        switched = max(switches(exact, runs, wrong, releases), confirmed)
         exact.saw("answers", len(answers))
-        exact.saw("releases", len(releases))
+        exact.saw("releases", switched)
         exact.saw("without a file, to tiers", len(record["map.reread"]))
-        exact.note("attempts killed or failed", sum(len(r["attempts"]) - 1 for r in releases))
+        exact.note("attempts killed or failed", sum(len(r["attempts"][1:]) for r in releases))
         roads.freshness(fresh, roads.acknowledged(record, "map"), answers)
         for asked in record["map.dropped"]:
             fresh.require(asked["status"] != 200, f"a removed origin was answered: {asked}")
-        roads.final_state(kept, folder / MAPS[len(releases) % 2], rows, record, "map")
+        roads.final_state(kept, folder / MAPS[switched % 2], rows, record, "map")
     return [exact, fresh, kept, pages(record["map.old_page"])]
 
 
@@ -39,8 +41,8 @@ def pages(later_pages: list[dict]) -> Verdict:
     return verdict
 
 
-def switches(verdict, runs, wrong, releases):
-    """Keeps each map for as long as its answers, and the release's own times, allow."""
+def switches(verdict, runs, wrong, releases) -> int:
+    """Keeps each map for as long as its answers and its release's times allow. Counts switches."""
     done = 0
     for run in runs:
         while done < len(releases) and run >= releases[done]["after"]:
@@ -49,3 +51,4 @@ def switches(verdict, runs, wrong, releases):
             done += run not in wrong[(done + 1) % 2]
         verdict.require(run not in wrong[done % 2], f"map {done}: {wrong[done % 2].get(run)}")
         verdict.saw("runs that tell the maps apart", run in wrong[(done + 1) % 2])
+    return done

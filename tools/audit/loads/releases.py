@@ -12,6 +12,8 @@ from loads.roads import WRITERS, Roads, await_caches, drop_space
 from loads.space import until
 
 MAPS = "map-0", "map-1"
+# The run by which a release has switched, if it was never confirmed.
+NEVER = 2**62
 
 
 class Releases(Roads):
@@ -70,8 +72,13 @@ class Releases(Roads):
         # The pages of a list keep to one map only once the upgrade from 0.4.0 is finalized.
         paths = paths if commands.is_current(self.options) else []
         pages = [self.caller.call("map.page", "GET", path)["got"] for path in paths]
-        attempts = replace_map(lambda: (*self.load(), *words))
-        self.recorder.add(op, before=before, after=self.run(), attempts=attempts)
+        after, attempts = NEVER, []
+        try:
+            attempts = replace_map(lambda: (*self.load(), *words))
+            after = self.run()
+        finally:
+            # A release that timed out may switch all the same.
+            self.recorder.add(op, before=before, after=after, attempts=attempts)
         for page, server in itertools.product(pages, self.services()):
             if page.get("next"):
                 path, run = local_part(page["next"]), page["run"]

@@ -8,48 +8,45 @@ import blackboard.client.Saved;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import meridian.rules.Change;
 import meridian.rules.Steer;
 
 /**
  * Gets the first reply for a request under an idempotency key that cannot be saved as it stands. It
  * sends a write for a revision that is past: partitions answer a repeat from memory, and refuse
- * anything else.
+ * anything else. That may be the key's first use, so it goes through the request's own saver, by
+ * whose tuples and fingerprint the other attempts are known.
  */
 final class Recall {
   private static final int PAST_REVISION = 1;
 
   private final SpaceLink.Open open;
   private final AsyncSpace keyed;
-  private final long map;
+  private final Writer.Saver saver;
 
-  Recall(SpaceLink.Open open, AsyncSpace keyed, long map) {
+  Recall(SpaceLink.Open open, AsyncSpace keyed, Writer.Saver saver) {
     this.open = open;
     this.keyed = keyed;
-    this.map = map;
+    this.saver = saver;
   }
 
   /** Fails with the refusal if no tuple was saved before, and saves the rest if only some were. */
-  CompletableFuture<Saved> firstReply(
-      List<Record> tuples, Throwable refusal, Supplier<CompletableFuture<Saved>> rest) {
+  CompletableFuture<Saved> firstReply(List<Record> tuples, Throwable refusal) {
     if (open.space().spec().revision() <= PAST_REVISION) {
       return failedFuture(refusal);
     }
-    Writer.Saver fenced = (space, all) -> space.writeUpTo(PAST_REVISION, all);
-    return Doors.ifAny(open, map, fenced)
-        .save(keyed, tuples)
+    return saver
+        .save(keyed.writingUpTo(PAST_REVISION), tuples)
         .exceptionallyCompose(error ->
             !isInvalid(error)
                 ? failedFuture(error)
                 : cause(error) instanceof BlackboardException.Refused
                     ? failedFuture(refusal)
-                    : rest.get());
+                    : saver.save(keyed, tuples));
   }
 
   /** Up to 0.2.0 speeds were saved as weights, and a request with no valid row as no tuple. */
-  CompletableFuture<Saved> fromEarlierRelease(
-      List<Record> tuples, Throwable refusal, Writer.Saver saver) {
+  CompletableFuture<Saved> fromEarlierRelease(List<Record> tuples, Throwable refusal) {
     if (!isInvalid(refusal)) {
       return failedFuture(refusal);
     }
@@ -60,7 +57,7 @@ final class Recall {
         tuples.stream()
             .map(one -> one instanceof Change it ? new Change(it.cell(), it.edit()) : one)
             .toList();
-    return firstReply(weights, refusal, () -> saver.save(keyed, weights));
+    return firstReply(weights, refusal);
   }
 
   static boolean isInvalid(Throwable error) {

@@ -369,8 +369,7 @@ final class Writer {
         throw refusal;
       }
       // A repeat needs no room: its edges were added when there was some.
-      return new Recall(open, keyed, attempt.map())
-          .firstReply(tuples, refusal, () -> saverFor(attempt.map()).save(keyed, tuples));
+      return new Recall(open, keyed, saverFor(attempt.map())).firstReply(tuples, refusal);
     }
     if (held != null && held.hasLapsed()) {
       room.shownIn(0);
@@ -400,7 +399,7 @@ final class Writer {
     return key.isEmpty() || map != 0
         ? saving
         : saving.exceptionallyCompose(
-            error -> new Recall(open, keyed, map).fromEarlierRelease(tuples, error, saverFor(map)));
+            error -> new Recall(open, keyed, saverFor(map)).fromEarlierRelease(tuples, error));
   }
 
   /** The last run in which writes for a map count, or any such run that is at least this one. */

@@ -122,6 +122,44 @@ class RoomTest {
     assertThat(time("from=1&to=2")).isOne();
   }
 
+  /** Each attempt has its own deadline, so only the request's text shows that it is a repeat. */
+  @Test
+  void aRequestWithATtlIsKnownByItsKeyWithRoomAndWithout() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    // Only a space with a past revision is asked for the reply to a request that has no room.
+    node.client().pauseRule("map", "repair cell", true);
+    node.client().pauseRule("map", "repair cell", false);
+    startService();
+    fillAnotherSpace();
+    List<String> receipts = new ArrayList<>();
+    HttpResponse<String> reply;
+    while ((reply = floodOnce(receipts.size())).statusCode() == 200) receipts.add(reply.body());
+    assertThat(reply.body()).contains("no room for this incident");
+
+    assertThat(accepted(floodOnce(0))).isEqualTo(receipts.getFirst());
+    for (int i = 0; i < receipts.size(); i++) {
+      accepted(send(flood(i).DELETE()));
+    }
+    node.client().drop("other");
+    time("from=1&to=2");
+    accepted(floodOnce(receipts.size()));
+  }
+
+  private HttpRequest.Builder flood(int number) {
+    return HttpRequest.newBuilder(service.url().resolve("/v1/incidents/flood" + number));
+  }
+
+  private HttpResponse<String> floodOnce(int number) {
+    Object edges =
+        IntStream.range(0, 10 * VERTICES)
+            .mapToObj(i -> List.of(1 + i / 10, 1 + (1 + i / 10 + i % 10 + 10 * number) % VERTICES))
+            .toList();
+    return send(
+        flood(number)
+            .header("Idempotency-Key", "key" + number)
+            .PUT(HttpRequest.BodyPublishers.ofString("{\"ttl\":3600,\"edges\":" + edges + "}")));
+  }
+
   @Test
   void closuresAreRefusedWhileAnIncidentCanStillBeEnded() throws Exception {
     serve(Graphs.grid(SIDE), 4);

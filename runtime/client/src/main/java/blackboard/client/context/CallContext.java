@@ -42,6 +42,9 @@ public final class CallContext {
   public final BooleanSupplier isGivenUp;
   public final Reads reads;
 
+  /** A partition that is past it refuses a write's records, unless it has them already. */
+  public final int lastRevision;
+
   public CallContext(OpenSpace open, ProgramCopy program) {
     this(
         open,
@@ -51,7 +54,8 @@ public final class CallContext {
         ReplyRoom.UNBOUNDED,
         () -> {},
         () -> false,
-        open.reads);
+        open.reads,
+        Request.Write.UNFENCED);
   }
 
   private CallContext(
@@ -62,7 +66,9 @@ public final class CallContext {
       ReplyRoom room,
       Runnable beforeChange,
       BooleanSupplier isGivenUp,
-      Reads reads) {
+      Reads reads,
+      int lastRevision) {
+    this.lastRevision = lastRevision;
     this.reads = reads;
     this.open = open;
     this.typing = typing;
@@ -75,7 +81,7 @@ public final class CallContext {
 
   public CallContext once(String key) {
     return new CallContext(
-        open, typing, timeoutMillis, Optional.of(key), room, beforeChange, isGivenUp, reads);
+        open, typing, timeoutMillis, Optional.of(key), room, beforeChange, isGivenUp, reads, lastRevision);
   }
 
   public CallContext within(Duration timeout) {
@@ -87,17 +93,17 @@ public final class CallContext {
         room,
         beforeChange,
         isGivenUp,
-        reads);
+        reads, lastRevision);
   }
 
   public CallContext charging(ReplyRoom replyRoom) {
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp, reads);
+        open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp, reads, lastRevision);
   }
 
   public CallContext checking(Runnable check) {
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp, reads);
+        open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp, reads, lastRevision);
   }
 
   public CallContext until(BooleanSupplier hasGivenUp) {
@@ -109,13 +115,18 @@ public final class CallContext {
         room,
         beforeChange,
         () -> hasGivenUp.getAsBoolean() || isGivenUp.getAsBoolean(),
-        reads);
+        reads, lastRevision);
   }
 
   public CallContext keeping(String goal) {
     Reads keeping = open.reads.keeping(Tokens.readGoal(goal, open.partitions));
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, room, beforeChange, isGivenUp, keeping);
+        open, typing, timeoutMillis, idempotencyKey, room, beforeChange, isGivenUp, keeping, lastRevision);
+  }
+
+  public CallContext upTo(int revision) {
+    return new CallContext(
+        open, typing, timeoutMillis, idempotencyKey, room, beforeChange, isGivenUp, reads, revision);
   }
 
   public Types types() {
