@@ -56,10 +56,27 @@ A model that had written none of these changes read each one. It did not run the
 | `scripts/check-routes.py` | It allows private roads, and skips the count of zones on any route that touches one. | Sound for what it judged before, since such routes used to fail. Their counts are unchecked. |
 | `WriteOrderTest`, a removal after a completion | In runs it no longer looks at the result, but only that the call waited. | The case is new since 0.6.0, and the manual promises no such order within a run. |
 
-The same reader changed `Traffic.observe` in `tools/kafka`, which read only the first page of `/v1/traffic`. A page ends after 250 ms, so on a crowded machine it reported a lost edge that a later page had. It now reads all pages, and demands the same. Nobody else has checked that.
+The same reader changed `Traffic.observe` in `tools/kafka`, which read only the first page of `/v1/traffic`. A page ends after 250 ms, so on a crowded machine it reported a lost edge that a later page had. It now reads all pages, and demands the same. A third reader checked that; see below.
 
 `FullSpaceTest.aRestoreMayFillMoreThanTasksCould` now drops the small cluster's own empty space before it restores. It demanded that a restore fill the reserve beside a live space, which stops that space's writes.
-Its demands on a restore that is alone are the same, and `aRestoreThatWouldStopALiveSpacesWritesIsRefused` covers the other case. Nobody else has checked that.
+Its demands on a restore that is alone are the same, and `aRestoreThatWouldStopALiveSpacesWritesIsRefused` covers the other case. A third reader checked that; see below.
+
+## A third reader, before 0.7.0
+
+This model wrote none of these three changes, and judged them by reading.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `Traffic.observe` in `tools/kafka` | It reads every page. | Sound. Each page is at least as new as the one before, so it rightly compares only if its first page is as new as the last that it saw. It drops a reading in which any page fails, but the final check still needs one whole reading. |
+| `AccessTest.takeFrom` | It first repeated a failed request, and now sends one on a new connection. | As strict as at first, and stricter than the repeat, which hid any failure once. The statuses that it demands are the same. |
+| `KeysWithoutHomeTest` | New keys need not go on without their home, and most `succeed` became `attempt`. | Sound for the new promise, and stricter on wrong answers. `attempt` would pass if every call were refused, but two cases demand that repeats and some new keys go on, and every count of applied writes stands. Nothing now demands that a repeat goes on without its home *after a deploy that moves it*, which the manual's sentence in calls.md still covers. |
+
+[The proof](a-key-without-its-home.md#what-no-design-can-have) behind the last holds as it is stated, but for a narrower claim than is made of it. It needs two outages whose live nodes have none in common, so more than half of the nodes are down in one.
+The bug had two of five down, and any two sets of three share a node. A design that noted each key at a majority of all nodes would keep all three promises there.
+It would cost every keyed call a write to most nodes, so waiting may still be the better choice; but it is a choice.
+
+The outside check's `release-exact` changed too. A release that times out is now recorded, and may switch the map once, at any later run, or never. It used to be left out, so its switch counted as wrong answers.
+A record without such a release is judged as before. Nobody else has read this.
 
 ## Stolen time
 
