@@ -69,7 +69,7 @@ This model wrote none of these three changes, and judged them by reading.
 |---|---|---|
 | `Traffic.observe` in `tools/kafka` | It reads every page. | Sound. Each page is at least as new as the one before, so it rightly compares only if its first page is as new as the last that it saw. It drops a reading in which any page fails, but the final check still needs one whole reading. |
 | `AccessTest.takeFrom` | It first repeated a failed request, and now sends one on a new connection. | As strict as at first, and stricter than the repeat, which hid any failure once. The statuses that it demands are the same. |
-| `KeysWithoutHomeTest` | New keys need not go on without their home, and most `succeed` became `attempt`. | Sound for the new promise, and stricter on wrong answers. `attempt` would pass if every call were refused, but two cases demand that repeats and some new keys go on, and every count of applied writes stands. Nothing now demands that a repeat goes on without its home *after a deploy that moves it*, which the manual's sentence in calls.md still covers. |
+| `KeysWithoutHomeTest` | New keys need not go on without their home, and several `succeed` became `attempt`. | Sound for the new promise, and stricter on wrong answers. `attempt` would pass if every call were refused, but two cases demand that repeats and some new keys go on, and every count of applied writes stands. A repeat that a deploy has moved may now wait for its home, which the manual did not say, and now does. |
 
 [The proof](a-key-without-its-home.md#what-no-design-can-have) behind the last holds as it is stated, but for a narrower claim than is made of it. It needs two outages whose live nodes have none in common, so more than half of the nodes are down in one.
 The bug had two of five down, and any two sets of three share a node. A design that noted each key at a majority of all nodes would keep all three promises there.
