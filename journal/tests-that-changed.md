@@ -63,12 +63,13 @@ Its demands on a restore that is alone are the same, and `aRestoreThatWouldStopA
 
 ## A third reader, before 0.7.0
 
-This model wrote none of these three changes, and judged them by reading.
+This model wrote none of these changes, and judged them by reading.
 
 | Test | What had changed | Verdict |
 |---|---|---|
 | `Traffic.observe` in `tools/kafka` | It reads every page. | Sound. Each page is at least as new as the one before, so it rightly compares only if its first page is as new as the last that it saw. It drops a reading in which any page fails, but the final check still needs one whole reading. |
 | `AccessTest.takeFrom` | It first repeated a failed request, and now sends one on a new connection. | As strict as at first, and stricter than the repeat, which hid any failure once. The statuses that it demands are the same. |
+| `FullSpaceTest.aRestoreMayFillMoreThanTasksCould` | It drops the cluster's empty space first. | Sound for the new promise, with the same demands. But the promise is narrower: a backup that nearly fills a cluster no longer restores beside even an empty space. |
 | `KeysWithoutHomeTest` | New keys need not go on without their home, and several `succeed` became `attempt`. | Sound for the new promise, and stricter on wrong answers. `attempt` would pass if every call were refused, but two cases demand that repeats and some new keys go on, and every count of applied writes stands. A repeat that a deploy has moved may now wait for its home, which the manual did not say, and now does. |
 
 [The proof](a-key-without-its-home.md#what-no-design-can-have) behind the last holds as it is stated, but for a narrower claim than is made of it. It needs two outages whose live nodes have none in common, so more than half of the nodes are down in one.
