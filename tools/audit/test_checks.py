@@ -825,7 +825,9 @@ class CheckersTest(unittest.TestCase):
         last = unswitched["map.release"][-1]
         unswitched["map.release"].append({"before": last["after"], "after": NEVER, "attempts": []})
         for record in switched, unswitched:
-            self.assertEqual([], [v.name for v in self.checkers["release-exact"](record) if not v.kept])
+            self.assertEqual(
+                [], [v.name for v in self.checkers["release-exact"](record) if not v.kept]
+            )
 
     def test_an_empty_record_keeps_none(self):
         for check in report.checkers(self.folder):

@@ -81,7 +81,15 @@ public final class CallContext {
 
   public CallContext once(String key) {
     return new CallContext(
-        open, typing, timeoutMillis, Optional.of(key), room, beforeChange, isGivenUp, reads, lastRevision);
+        open,
+        typing,
+        timeoutMillis,
+        Optional.of(key),
+        room,
+        beforeChange,
+        isGivenUp,
+        reads,
+        lastRevision);
   }
 
   public CallContext within(Duration timeout) {
@@ -93,12 +101,21 @@ public final class CallContext {
         room,
         beforeChange,
         isGivenUp,
-        reads, lastRevision);
+        reads,
+        lastRevision);
   }
 
   public CallContext charging(ReplyRoom replyRoom) {
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp, reads, lastRevision);
+        open,
+        typing,
+        timeoutMillis,
+        idempotencyKey,
+        replyRoom,
+        beforeChange,
+        isGivenUp,
+        reads,
+        lastRevision);
   }
 
   public CallContext checking(Runnable check) {
@@ -115,18 +132,35 @@ public final class CallContext {
         room,
         beforeChange,
         () -> hasGivenUp.getAsBoolean() || isGivenUp.getAsBoolean(),
-        reads, lastRevision);
+        reads,
+        lastRevision);
   }
 
   public CallContext keeping(String goal) {
     Reads keeping = open.reads.keeping(Tokens.readGoal(goal, open.partitions));
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, room, beforeChange, isGivenUp, keeping, lastRevision);
+        open,
+        typing,
+        timeoutMillis,
+        idempotencyKey,
+        room,
+        beforeChange,
+        isGivenUp,
+        keeping,
+        lastRevision);
   }
 
   public CallContext upTo(int revision) {
     return new CallContext(
-        open, typing, timeoutMillis, idempotencyKey, room, beforeChange, isGivenUp, reads, revision);
+        open,
+        typing,
+        timeoutMillis,
+        idempotencyKey,
+        room,
+        beforeChange,
+        isGivenUp,
+        reads,
+        revision);
   }
 
   public Types types() {
