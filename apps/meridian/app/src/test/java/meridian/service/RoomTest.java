@@ -132,8 +132,11 @@ class RoomTest {
     startService();
     fillAnotherSpace();
     List<String> receipts = new ArrayList<>();
-    HttpResponse<String> reply;
-    while ((reply = floodOnce(receipts.size())).statusCode() == 200) receipts.add(reply.body());
+    HttpResponse<String> reply = floodOnce(0);
+    while (reply.statusCode() == 200) {
+      receipts.add(reply.body());
+      reply = floodOnce(receipts.size());
+    }
     assertThat(reply.body()).contains("no room for this incident");
 
     assertThat(accepted(floodOnce(0))).isEqualTo(receipts.getFirst());
@@ -141,7 +144,7 @@ class RoomTest {
       accepted(send(flood(i).DELETE()));
     }
     node.client().drop("other");
-    time("from=1&to=2");
+    assertThat(time("from=1&to=2")).isPositive();
     accepted(floodOnce(receipts.size()));
   }
 
