@@ -405,11 +405,11 @@ class PushedChangesTest {
       assertThat(scene.mirror.followedPartitionCount()).isOne();
       int[] old = model[last].clone();
       model[last][0] = delay + 1;
-      var written = scene.script.space.write(List.of(new Put(last, 0, delay + 1)));
-      scene.script.runFor(MILLIS * delay * delay / 20);
+      scene.script.await(scene.script.space.write(List.of(new Put(last, 0, delay + 1))));
+      var fresh = scene.mirror.fresh(LONG);
+      scene.script.runFor(MILLIS * delay * delay / 4);
       var first = before.load(Shelf.class, last);
-      scene.script.await(written);
-      MirrorView after = scene.reader.await(scene.mirror.fresh(LONG));
+      MirrorView after = scene.reader.await(fresh);
 
       assertThat(scene.reader.await(first).iterator().next().slots()).isEqualTo(old);
       assertThat(scene.reader.await(after.load(Shelf.class, last)).iterator().next().slots())
