@@ -45,5 +45,6 @@ A limit of eight would have doubled the rows that wait. Instead a push that arri
 
 Half of the storms' mirrors follow only what they hold, and their reader evicts and takes up whole partitions at random.
 `PlantedBugsTest` has a leader say that the first version after a rest changed nothing, which the check of views catches.
+A client that took a resting partition to be unchanged failed 3 of the first 65 seeds. The scripted test of the race passed it, until it was made to start its run before the fetch.
 
 The new draws gave seed 19 of the focus `losses` another history, which failed for [a fault of the simulated operator](tests-that-changed.md#a-returner-with-its-old-disk).
