@@ -66,4 +66,6 @@ The ranges overlap, so this shows no gain either.
 - The same waves refuse up to 35 writes, which is 2 s of them, after the load has dropped.
 - A write that sets out before the first leader has said that it is behind can still be saved in part, if its timeout is under 5 s.
 - Heaps of 8 GB, the main job at its full size, and Meridian at ten times its capacity were not measured.
+- A slow later tier is not seen. An outside test by a model put a rule of 30 µs in tier 1, wrote to tier 0 for 30 s, and waited 66 s for the end; with the rule in tier 0 it took 1 s. The field that carries a jam to its senders could carry a tier's lag too.
+  But Meridian's later tiers lag and fold all the time, so that needs the test of whether shrinking pays, and a run of the main job at its full size. It was not built.
 - The free 4,096 tasks are minutes of work if each takes 50 ms. They are there because a space is also used as a durable queue.
