@@ -257,8 +257,17 @@ paths:
   /v1/isochrone:
     get:
       operationId: isochrone
-      summary: The areas that a place reaches, or is reached from, within some times. Give exactly one of from and to.
+      summary: The areas that a place reaches, or is reached from, within some times. Give exactly one end. The stops, times and limits of journeys go with mode=transit, and radius with the car.
       parameters:
+        - { name: mode, in: query, schema: { type: string, enum: [car, transit], default: car } }
+        - $ref: "#/components/parameters/from_stop"
+        - $ref: "#/components/parameters/to_stop"
+        - $ref: "#/components/parameters/depart_at"
+        - $ref: "#/components/parameters/arrive_by"
+        - $ref: "#/components/parameters/change_s"
+        - $ref: "#/components/parameters/walk_m"
+        - $ref: "#/components/parameters/access_m"
+        - $ref: "#/components/parameters/max_changes"
         - { name: from, in: query, schema: { $ref: "#/components/schemas/Place" } }
         - { name: to, in: query, schema: { $ref: "#/components/schemas/Place" } }
         - name: seconds
@@ -301,8 +310,13 @@ paths:
       operationId: journeys
       summary: For each number of changes, the best journey by timetable, if it beats those with fewer.
       parameters:
-        - { name: from_stop, in: query, required: true, schema: { type: string }, description: "A stop's or station's id, or TIMETABLE:ID." }
-        - { name: to_stop, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/from_stop"
+        - $ref: "#/components/parameters/to_stop"
+        - { name: from, in: query, schema: { type: string }, description: "longitude,latitude, in place of from_stop." }
+        - { name: to, in: query, schema: { type: string }, description: "longitude,latitude, in place of to_stop." }
+        - { name: drive_m, in: query, schema: { type: integer, minimum: 0, maximum: 20000, default: 0 }, description: The radius in metres within which the rider may drive to the first stop. }
+        - { name: geometry, in: query, schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/access_m"
         - $ref: "#/components/parameters/depart_at"
         - $ref: "#/components/parameters/arrive_by"
         - $ref: "#/components/parameters/change_s"
@@ -322,6 +336,7 @@ paths:
                 required: [run, journeys]
                 properties:
                   run: { $ref: "#/components/schemas/Whole" }
+                  road_run: { $ref: "#/components/schemas/Whole" }
                   journeys:
                     type: array
                     items:
@@ -587,6 +602,20 @@ components:
       in: query
       description: How many metres a position may be from a road.
       schema: { type: integer, minimum: 0, default: 10000 }
+    from_stop:
+      name: from_stop
+      in: query
+      description: A stop's or station's id, or TIMETABLE:ID.
+      schema: { type: string }
+    to_stop:
+      name: to_stop
+      in: query
+      schema: { type: string }
+    access_m:
+      name: access_m
+      in: query
+      description: The longest walk in metres between a position and a stop.
+      schema: { type: integer, minimum: 0, maximum: 5000, default: 1000 }
     depart_at:
       name: depart_at
       in: query
@@ -729,7 +758,7 @@ components:
       type: object
       required: [mode, trip, from_stop, to_stop, from, to, departure, arrival]
       properties:
-        mode: { type: string, enum: [ride, walk] }
+        mode: { type: string, enum: [ride, walk, drive] }
         trip: { type: [string, "null"] }
         from_stop: { type: [string, "null"] }
         to_stop: { type: [string, "null"] }
@@ -747,6 +776,7 @@ components:
         route_name: { type: string }
         route_type: { type: integer }
         headsign: { type: string }
+        geometry: { type: array, items: { type: array, items: { type: number } } }
     Incident:
       type: object
       required: [id, edges]

@@ -3,6 +3,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -86,6 +87,31 @@ class MapPageTest {
       routesBetweenIdsOnAPhone(page, service);
       forgetsARouteThatAReleaseDoesNotCover(page, service);
       marksAClosedLaneAmongMoreRoadsThanItDraws(page);
+    }
+  }
+
+  @Test
+  void thePageFollowsAJourneyThatADelayChanges() throws Exception {
+    Browser.assumeInstalled();
+    Path examples = Cluster.HOME.resolve("examples");
+    try (var service = new MapService("map-page", examples.resolve("town.osm"));
+        var page = new Browser(service.url + "/?from=7.001,45.004&to=7.2,45.07&by=transit&reach=20,40,60&leave=2027-03-01T00:00")) {
+      page.awaitText("#problem", "no timetable is loaded");
+      service.loadTimetable(examples.resolve("town-gtfs"));
+      // The field is in the browser's own time zone.
+      page.run(
+          """
+          const leave = document.querySelector('#leave'), at = new Date('2027-03-01T06:57Z');
+          leave.value = new Date(at - 60000 * at.getTimezoneOffset()).toISOString().slice(0, 16);
+          leave.dispatchEvent(new Event('change', {bubbles: true}));
+          """);
+      page.awaitText("#answer", "07:58 to 08:30, 1 change");
+      page.awaitText("#directions", "Take R to City");
+      page.awaitText("#shades", "60 min");
+      String message = Arrays.toString(Files.readAllBytes(examples.resolve("town-late-bus.pb")));
+      page.run("fetch('/v1/gtfs-rt', {method: 'POST', body: new Int8Array(%s)})".formatted(message));
+      page.awaitText("#answer", "to 09:00");
+      assertThat(page.text("#change")).contains("to 08:30");
     }
   }
 

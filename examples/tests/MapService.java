@@ -21,6 +21,10 @@ final class MapService implements AutoCloseable {
     Command.run(meridian("load", map.toString(), "--replace")).ok();
   }
 
+  void loadTimetable(Path feed) {
+    Command.run(meridian("load", "--gtfs", feed.toString())).ok();
+  }
+
   private ProcessBuilder meridian(String... arguments) {
     var builder = new ProcessBuilder(Cluster.HOME.resolve("meridian").toString());
     builder.command().addAll(List.of(arguments));
@@ -34,5 +38,6 @@ final class MapService implements AutoCloseable {
   public void close() {
     process.destroyForcibly();
     Cluster.shared().client.drop(space);
+    Cluster.shared().client.find(space + "-transit").ifPresent(it -> Cluster.shared().client.drop(it.name()));
   }
 }

@@ -88,6 +88,7 @@ class Caller:
     def note(self, op, path, sent, got, tries, answers, **notes):
         times = {"begin": tries[0]["begin"], "end": tries[-1]["end"]}
         reply = {"status": tries[-1]["status"], "got": got, "answers": answers, "tries": tries}
+        sent = sent.hex() if isinstance(sent, bytes) else sent
         return self.recorder.add(op, path=path, sent=sent, **times, **reply, **notes)
 
     def pick(self, last):
@@ -96,7 +97,8 @@ class Caller:
 
     def send(self, server, method, path, sent, key, timeout):
         """The status is None if no reply came, and 0 if the request was never sent."""
-        body = sent if sent is None or isinstance(sent, str) else json.dumps(sent)
+        body = sent if sent is None or isinstance(sent, str | bytes) else json.dumps(sent)
+        body = body.encode() if isinstance(body, str) else body
         headers = self.headers | ({"Idempotency-Key": key} if key else {})
         connection = self.connection(server)
         begin, status, got = now(), 0, None
@@ -105,7 +107,7 @@ class Caller:
                 connection.connect()
             status = None
             connection.sock.settimeout(timeout)
-            connection.request(method, path, body and body.encode(), headers)
+            connection.request(method, path, body, headers)
             reply = connection.getresponse()
             got = reply.read().decode()
             status = reply.status

@@ -35,6 +35,7 @@ from loads.silent import Silent, SilentInRuns
 from loads.tickets import Tickets
 from loads.tills import Tills
 from loads.town import Town
+from loads.transit import Transit
 from loads.upgrades import Upgrades
 from loads.waits import Shop, Tellers
 from record import Recorder, now
@@ -44,7 +45,7 @@ WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
 WORKLOADS += [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
 WORKLOADS += [Movers, Quitters, Town]
 # These need this release, so they wait for the upgrade's end where an earlier one begins.
-CURRENT = [Bookings, Books, JobsInOrder, JobsWithRetries, Latecomers, Leavers]
+CURRENT = [Bookings, Books, JobsInOrder, JobsWithRetries, Latecomers, Leavers, Transit]
 WORKLOADS += CURRENT
 # With --slow, a step without a pause must get one, and a rare step must still happen.
 STEP_SECONDS, LONG_PAUSE_SECONDS = 0.15, 5

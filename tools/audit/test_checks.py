@@ -9,6 +9,7 @@ The latecomers come from a run of their own, beside a node that was cut off. The
 the killed takers, the jobs in order and with retries, and the old pages come from a run with
 cut_pairs, and the lone updates from another. The bookings, pause_briefly, fill_connections and
 failed_start come from five nodes without other clients.
+The journeys come from three nodes without other clients, of which one was killed.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -786,6 +787,27 @@ def a_wrapped_record_loses_its_newer_field(record: Record) -> None:
 @breaks("grown-records")
 def a_plain_update_is_parked(record: Record) -> None:
     record["booking.parked"][0]["tasks"][0]["rule"] = "extend"
+
+
+def fresh_journeys(record):
+    replies = answered(record["transit.journey"])
+    return [reply for reply in replies if reply["got"]["journeys"] and not reply["stale"]]
+
+
+@breaks("journeys")
+def a_journey_is_missed(record):
+    fresh_journeys(record)[-1]["got"]["journeys"].pop()
+
+
+@breaks("journeys")
+def a_journey_is_from_an_old_run(record):
+    fresh_journeys(record)[-1]["got"]["run"] -= 20
+
+
+@breaks("journeys")
+def the_reports_are_ignored(record):
+    for message in record["transit.report"]:
+        message["reports"] = {}
 
 
 class Copy(dict):

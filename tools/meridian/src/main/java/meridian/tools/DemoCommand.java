@@ -55,21 +55,28 @@ public final class DemoCommand implements Callable<Integer> {
     // The hook cleans up after an interrupt or a failure.
     var cleaner = new Thread(() -> cleanUp(cluster, folder));
     Runtime.getRuntime().addShutdownHook(cleaner);
-    BenchReport report = run(cluster, length);
+    Outcome outcome = run(cluster, length);
+    BenchReport report = outcome.report();
     Runtime.getRuntime().removeShutdownHook(cleaner);
     cleanUp(cluster, folder);
     System.out.println();
     new ReportPrinter(report, System.out).table();
     System.out.printf(
+        "%nA journey by timetable: %s.%nOnce the bus is late:   %s.%n",
+        outcome.journey().before(), outcome.journey().after());
+    boolean passed = report.check().exact() && outcome.journey().hasChanged();
+    System.out.printf(
         "%n%s: %,d updates and %,d lookups on %d nodes, one of them killed and restarted.%n",
-        report.check().exact() ? "Every checked answer was exact" : "THE DEMO FAILED",
+        passed ? "Every checked answer was exact" : "THE DEMO FAILED",
         Math.round(report.updatesPerSecond() * length),
         Math.round(report.lookupsPerSecond() * length),
         NODES);
-    return report.check().exact() ? 0 : 1;
+    return passed ? 0 : 1;
   }
 
-  private BenchReport run(CommandedCluster cluster, int length)
+  private record Outcome(BenchReport report, JourneyDemo journey) {}
+
+  private Outcome run(CommandedCluster cluster, int length)
       throws IOException, InterruptedException {
     boolean small = Runtime.getRuntime().availableProcessors() < 8;
     int rate = small ? 200 : 1000;
@@ -99,8 +106,9 @@ public final class DemoCommand implements Callable<Integer> {
                 CHECKS,
                 false);
         var meter = new Meter(services, Optional.empty(), space);
-        return new Bench(Subject.of(graph, workload), services, plan, meter, progress)
+        BenchReport report = new Bench(Subject.of(graph, workload), services, plan, meter, progress)
             .run(Optional.of(cluster));
+        return new Outcome(report, JourneyDemo.run(connected, space, services.getFirst(), progress));
       }
     }
   }

@@ -270,6 +270,10 @@ public final class RoadIndex {
     }
   }
 
+  public boolean hasStreets() {
+    return Nodes.hasStreets(catalog);
+  }
+
   public Ways ways() {
     requireStreets("a way's id");
     return new Ways(tables, catalog);
@@ -714,6 +718,10 @@ public final class RoadIndex {
   public List<Road> roads(Box box, int most) {
     refuseIfDamaged();
     return atlas().map(atlas -> atlas.roads(box, most)).orElse(List.of());
+  }
+
+  public void visitSegments(Box box, Atlas.SegmentVisitor visitor) {
+    atlas().ifPresent(atlas -> atlas.visitSegments(box, visitor));
   }
 
   /** Up to {@code most} closed edges that touch a box. */

@@ -10,6 +10,7 @@ import blackboard.wire.access.Need;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import meridian.graph.Numbers;
 import meridian.index.RoadIndex;
 import meridian.index.isochrone.Isochrones;
@@ -30,8 +31,6 @@ final class IsochroneApi {
   private final Snap.End end;
   private final Place place;
   private final int radius;
-
-  /** The largest first, so that a map which draws them in order hides none. */
   private final List<Long> seconds;
 
   private IsochroneApi(HttpCall call) {
@@ -43,24 +42,44 @@ final class IsochroneApi {
     end = isStart ? Snap.End.START : Snap.End.FINISH;
     place = Place.parse(Place.required(call, side));
     radius = Place.radius(call);
+    seconds = limits(call);
+  }
+
+  /** The largest first, so that a map which draws them in order hides none. */
+  static List<Long> limits(HttpCall call) {
     String[] limits = Place.required(call, "seconds").split(",", -1);
     if (limits.length > MAX_LIMITS) {
       throw HttpError.badRequest("seconds may list at most " + MAX_LIMITS + " limits");
     }
-    seconds =
-        Arrays.stream(limits)
-            .map(limit -> Numbers.whole(limit, "limit in seconds", 1, MAX_SECONDS))
-            .distinct()
-            .sorted(Comparator.reverseOrder())
-            .toList();
+    return Arrays.stream(limits)
+        .map(limit -> Numbers.whole(limit, "limit in seconds", 1, MAX_SECONDS))
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 
-  static void addTo(Routes routes, SpaceLink link) {
+  static void addTo(Routes routes, SpaceLink link, TransitApi transit) {
     routes.get(
         "/v1/isochrone",
         Need.READ,
-        Service.AT_A_RUN.and("from", "to", "seconds", "radius"),
-        call -> link.longJob(call, new IsochroneApi(call)::answer));
+        Rider.INPUT.and("mode", "seconds", "radius"),
+        call ->
+            isByTransit(call)
+                ? transit.reach(call)
+                : link.longJob(call, new IsochroneApi(call)::answer));
+  }
+
+  private static boolean isByTransit(HttpCall call) {
+    String mode = call.query("mode").orElse("car");
+    if (!mode.equals("car") && !mode.equals("transit")) {
+      throw HttpError.badRequest("mode must be car or transit");
+    }
+    for (String other : mode.equals("car") ? Rider.PARAMETERS : List.of("radius")) {
+      if (call.query(other).isPresent()) {
+        throw HttpError.badRequest(other + " does not go with mode=" + mode);
+      }
+    }
+    return mode.equals("transit");
   }
 
   private Response answer(MirrorView view) {
@@ -73,11 +92,16 @@ final class IsochroneApi {
     var json = new JsonBytes(64 << 10);
     json.raw("{\"type\":\"FeatureCollection\",\"run\":").number(view.version());
     RouteReply.end(json, side, place, snap);
-    json.raw(",\"resolution\":").number((long) areas.resolutionMetres()).raw(",\"features\":[");
+    return finish(json, areas.resolutionMetres(), seconds, limit -> areas.within(limit * MILLIS_PER_SECOND));
+  }
+
+  /** Ends a reply with the area within each limit. */
+  static Response finish(JsonBytes json, double resolution, List<Long> seconds, LongFunction<MultiPolygon> areas) {
+    json.raw(",\"resolution\":").number((long) resolution).raw(",\"features\":[");
     for (int i = 0; i < seconds.size(); i++) {
       json.beforeItem(i).raw("{\"type\":\"Feature\",\"properties\":{\"seconds\":");
       json.number(seconds.get(i)).raw("},\"geometry\":");
-      write(areas.within(seconds.get(i) * MILLIS_PER_SECOND), json);
+      write(areas.apply(seconds.get(i)), json);
       json.raw('}');
     }
     return Response.encodedJson(json.raw("]}").take());

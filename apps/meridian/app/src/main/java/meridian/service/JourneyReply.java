@@ -3,32 +3,44 @@ package meridian.service;
 import blackboard.web.Response;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.rules.transit.Entry;
 import meridian.transit.Timetable;
-import meridian.transit.network.Live;
+import meridian.transit.network.Footways;
 import meridian.transit.network.Position;
 import meridian.transit.network.Run;
 import meridian.transit.network.Stops;
+import meridian.transit.search.Access;
 import meridian.transit.search.Journey;
 import meridian.transit.search.Spot;
+import meridian.transit.street.Drives;
 import org.jspecify.annotations.Nullable;
 
 /** Writes journeys as JSON. Each time has the offset of the place where it applies. */
 final class JourneyReply {
-  private final Live live;
-  private final Stops stops;
+  private static final int MOST_DRAWN_METRES = 10_000;
 
-  JourneyReply(Live live) {
-    this.live = live;
-    this.stops = live.network.stops;
+  private final Surroundings around;
+  private final Stops stops;
+  private final Optional<Drives> drives;
+  private final boolean geometry;
+
+  JourneyReply(Surroundings around, Optional<Drives> drives, boolean geometry) {
+    this.around = around;
+    this.stops = around.live().network.stops;
+    this.drives = drives;
+    this.geometry = geometry;
   }
 
   Response response(List<Journey> journeys, Spot from, Spot to) {
-    Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", live.run));
+    Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", around.live().run));
+    if (drives.isPresent()) reply.put("road_run", around.roads().orElseThrow().version());
     reply.put("journeys", journeys.stream().map(it -> fields(it, from, to)).toList());
     return Response.json(reply);
   }
@@ -53,7 +65,23 @@ final class JourneyReply {
     fields.put("departure", time(leg.departure(), leg.from()));
     fields.put("arrival", time(leg.arrival(), leg.to()));
     if (leg instanceof Journey.Ride ride) addVehicle(ride, fields);
+    if (geometry) fields.put("geometry", path(leg).stream().map(JourneyReply::degrees).toList());
     return fields;
+  }
+
+  private List<Position> path(Journey.Leg leg) {
+    Position from = leg.from().position();
+    Position to = leg.to().position();
+    return switch (leg) {
+      case Journey.Ride ride ->
+          Arrays.stream(ride.course().berths(), ride.board(), ride.alight() + 1)
+              .mapToObj(berth -> stops.position(around.live().network.berths.stop(berth)))
+              .toList();
+      case Journey.Way way when way.mode() == Access.Mode.DRIVE ->
+          Stream.of(List.of(from), drives.orElseThrow().path(to), List.of(to)).flatMap(List::stream).toList();
+      case Journey.Way way ->
+          around.footways().path(from, to, Math.min(MOST_DRAWN_METRES, Footways.metresIn((int) (way.arrival() - way.departure()))));
+    };
   }
 
   private void addEnd(String end, Spot spot, Map<String, @Nullable Object> fields) {
@@ -86,6 +114,6 @@ final class JourneyReply {
 
   private String time(long second, Spot where) {
     return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-        Instant.ofEpochSecond(second).atZone(stops.zone(where.stop())));
+        Instant.ofEpochSecond(second).atZone(where.isStop() ? stops.zone(where.stop()) : stops.zoneAt(where.position())));
   }
 }

@@ -5,77 +5,60 @@ import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import java.util.List;
-import meridian.graph.Numbers;
+import java.util.Optional;
+import meridian.index.position.Snap;
 import meridian.transit.ServiceDays;
-import meridian.transit.network.Footways;
-import meridian.transit.network.Live;
+import meridian.transit.network.Position;
 import meridian.transit.search.End;
 import meridian.transit.search.Journey;
 import meridian.transit.search.Planner;
-import meridian.transit.search.Terms;
+import meridian.transit.street.Drives;
 
 /** One request for journeys. */
 final class JourneyRequest {
-  static final RouteInput INPUT =
-      Service.AT_A_RUN.and(
-          "from_stop",
-          "to_stop",
-          "depart_at",
-          "arrive_by",
-          "change_s",
-          "walk_m",
-          "max_changes",
-          "within_s");
+  static final RouteInput INPUT = Rider.INPUT.and("within_s", "drive_m", "geometry");
 
-  private static final int USUAL_CHANGE_SECONDS = 60;
-  private static final int USUAL_WALK_METRES = 400;
-  private static final int MOST_WALK_METRES = 2000;
-  private static final int USUAL_CHANGES = 12;
-  private static final int MOST_CHANGES = 30;
+  private static final int MOST_DRIVE_METRES = 20_000;
 
-  private final String from;
-  private final String to;
-  private final TravelTime when;
+  private final Rider rider;
+  private final Rider.Where from;
+  private final Rider.Where to;
   private final int seconds;
-  private final Terms terms;
+  private final int driveMetres;
+  private final boolean geometry;
 
   JourneyRequest(HttpCall call) {
-    from = Place.required(call, "from_stop");
-    to = Place.required(call, "to_stop");
-    when = TravelTime.of(call);
+    from = Rider.Where.of(call, true).orElseThrow(() -> Rider.Where.missing(true));
+    to = Rider.Where.of(call, false).orElseThrow(() -> Rider.Where.missing(false));
+    rider = Rider.of(call);
     seconds =
-        (int)
-            call.number("within_s", 1, 7 * ServiceDays.DAY_SECONDS).orElse(ServiceDays.DAY_SECONDS);
-    terms =
-        new Terms(
-            (int) call.number("change_s", 0, ServiceDays.DAY_SECONDS).orElse(USUAL_CHANGE_SECONDS),
-            (int) call.number("walk_m", 0, MOST_WALK_METRES).orElse(USUAL_WALK_METRES),
-            (int) call.number("max_changes", 0, MOST_CHANGES).orElse(USUAL_CHANGES),
-            Footways.STRAIGHT);
+        (int) call.number("within_s", 1, 7 * ServiceDays.DAY_SECONDS).orElse(ServiceDays.DAY_SECONDS);
+    driveMetres = (int) call.number("drive_m", 0, MOST_DRIVE_METRES).orElse(0);
+    geometry = call.flag("geometry");
+    if (drives() && from.position().isEmpty()) {
+      throw HttpError.badRequest("a drive begins at a position; give from=LONGITUDE,LATITUDE");
+    }
   }
 
-  Response answer(Live live) {
-    End start = end(from, true, live);
-    End finish = end(to, false, live);
+  boolean drives() {
+    return driveMetres > 0;
+  }
+
+  Response answer(Surroundings around) {
+    Planner planner = rider.planner(around);
+    End start = rider.end(from, around);
+    End finish = rider.end(to, around);
+    Optional<Planner.Direct> direct = planner.direct(start, finish, 2 * rider.accessMetres());
+    Optional<Drives> drives = drives() ? Optional.of(drivesFrom(start, around)) : Optional.empty();
+    drives.ifPresent(it -> it.offerTo(start, driveMetres, rider.changeSeconds(), around.live().network.stops));
     List<Journey> journeys =
-        new Planner(live, terms)
-            .journeys(
-                start,
-                finish,
-                Planner.direct(start, finish),
-                when.isDeparture(),
-                when.second(),
-                seconds);
-    return new JourneyReply(live).response(journeys, start.spot(), finish.spot());
+        planner.journeys(start, finish, direct, rider.when().isDeparture(), rider.when().second(), seconds);
+    return new JourneyReply(around, drives, geometry).response(journeys, start.spot(), finish.spot());
   }
 
-  private End end(String id, boolean isStart, Live live) {
-    int stop =
-        live.network
-            .stops
-            .find(id)
-            .orElseThrow(
-                () -> new HttpError(404, "unknown_stop", "unknown stop " + Numbers.shown(id)));
-    return End.atStop(stop, isStart, live.network, terms);
+  private static Drives drivesFrom(End start, Surroundings around) {
+    Position at = start.spot().position();
+    var place = new Place.Position(at.longitude(), at.latitude());
+    return new Drives(around.map(), place.snap(around.map(), Snap.End.START, Place.USUAL_RADIUS_METRES));
   }
 }

@@ -290,7 +290,7 @@ public final class Service implements AutoCloseable {
     Sectors.addTo(routes, link);
     FeedEnds.addTo(routes, link);
     Incidents.addTo(routes, AT_A_RUN, link);
-    IsochroneApi.addTo(routes, link);
+    IsochroneApi.addTo(routes, link, transit);
     transit.addTo(routes);
     MapPage.addTo(routes, link);
     new OsrmApi(link, tables, lookups.count).addTo(routes);

@@ -66,7 +66,7 @@ public final class ServiceClient {
     }
   }
 
-  private record Change(String key, String body) {}
+  private record Change(String key, byte[] body) {}
 
   private record Reply(int status, byte[] body) {}
 
@@ -111,12 +111,16 @@ public final class ServiceClient {
 
   /** Sends a change, and repeats it under one key while its outcome is unknown. */
   public JsonNode post(String target, String body) {
+    return post(target, body.getBytes(UTF_8));
+  }
+
+  public JsonNode post(String target, byte[] body) {
     return call(target, new Change(UUID.randomUUID().toString(), body), WRITE_ATTEMPTS);
   }
 
   /** One attempt at a change, for a caller that repeats it under this key. */
   public JsonNode postOnce(String target, String key, String body) {
-    return attempt(target, new Change(key, body));
+    return attempt(target, new Change(key, body.getBytes(UTF_8)));
   }
 
   /** Not with HttpClient, whose start and whose thread at exit add half a second to a command. */
@@ -132,7 +136,7 @@ public final class ServiceClient {
     if (change != null) {
       http.setRequestProperty("Idempotency-Key", change.key());
       http.setDoOutput(true);
-      http.getOutputStream().write(change.body().getBytes(UTF_8));
+      http.getOutputStream().write(change.body());
     }
     int status = http.getResponseCode();
     try (InputStream body = status < 400 ? http.getInputStream() : http.getErrorStream()) {

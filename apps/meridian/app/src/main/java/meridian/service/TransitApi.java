@@ -1,6 +1,7 @@
 package meridian.service;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.MirrorView;
 import blackboard.client.Saved;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
@@ -21,11 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import meridian.rules.transit.Message;
 import meridian.transit.gtfs.RealtimeMessage;
 import meridian.transit.gtfs.RealtimeMessage.Rejection;
 import meridian.transit.network.Live;
 import meridian.transit.store.TransitSpace;
+import meridian.transit.street.Tiles;
 
 /** Answers {@code /v1/journeys} and {@code /v1/gtfs-rt}, on threads that no route needs. */
 final class TransitApi implements AutoCloseable {
@@ -44,6 +47,7 @@ final class TransitApi implements AutoCloseable {
   private final TransitLink link;
   private final ExecutorService searches;
   private final ExecutorService writes;
+  private final Tiles tiles = new Tiles();
   private final LongAdder journeyCount = new LongAdder();
   private final LongAdder reportCount = new LongAdder();
 
@@ -67,18 +71,46 @@ final class TransitApi implements AutoCloseable {
 
   private CompletableFuture<Response> journeys(HttpCall call) {
     var request = new JourneyRequest(call);
-    Freshness wanted = roads.freshness(call);
     journeyCount.increment();
+    return search(call, request.drives(), request.drives(), request::answer);
+  }
+
+  CompletableFuture<Response> reach(HttpCall call) {
+    return search(call, false, true, new TransitReach(call)::answer);
+  }
+
+  /**
+   * Runs a search at the run that it asks for.
+   *
+   * @param needsTraffic whether the roads must be fresh too; no traffic changes a walk
+   * @param isLarge whether it must first have room in memory
+   */
+  private CompletableFuture<Response> search(
+      HttpCall call, boolean needsTraffic, boolean isLarge, Function<Surroundings, Response> body) {
+    Freshness wanted = roads.freshness(call);
     return roads.admit(
         call,
-        () ->
-            link.at(call, wanted)
-                .thenApplyAsync(
-                    served -> {
-                      if (call.isGivenUp()) throw HttpError.unavailable("the client hung up");
-                      return request.answer(served.live());
-                    },
-                    searches));
+        () -> {
+          CompletableFuture<?> ready =
+              needsTraffic && !wanted.stale()
+                  ? call.whileConnected(roads.mirror().fresh(wanted.patience()))
+                  : CompletableFuture.completedFuture(true);
+          if (isLarge) ready = ready.thenCompose(_ -> call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE));
+          return ready
+              .thenCompose(_ -> link.at(call, wanted))
+              .thenComposeAsync(served -> search(call, served.live(), body), searches);
+        });
+  }
+
+  private CompletableFuture<Response> search(
+      HttpCall call, Live live, Function<Surroundings, Response> body) {
+    if (call.isGivenUp()) throw HttpError.unavailable("the client hung up");
+    if (roads.trouble().isPresent()) return body.apply(Surroundings.withoutMap(live)).now();
+    MirrorView latest = roads.mirror().latest();
+    var work = latest.hold(new CompletableFuture<Boolean>());
+    return latest
+        .compute(view -> body.apply(Surroundings.of(live, view, tiles)))
+        .whenComplete((_, _) -> work.complete(true));
   }
 
   private CompletableFuture<Response> post(HttpCall call) {

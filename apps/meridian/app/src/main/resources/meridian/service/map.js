@@ -1,6 +1,7 @@
 // Draws the loaded graph on a canvas, and keeps one route and its isochrones up to date with the runs.
 import { close, reopen } from "./closures.js";
 import { describeSteps } from "./directions.js";
+import { asRoute } from "./journeys.js";
 import { call, isSilence, mayPass } from "./service.js";
 
 const MOST_ROADS = 60000;
@@ -16,6 +17,11 @@ const QUIET_MS = 4000;
 const NOTABLE_METRES = 30;
 const AREAS_REST_MS = 1000;
 const JUNCTION_SCALE = 300000;
+// The inputs that the address keeps.
+const CHOICES = ["reach", "by", "leave"];
+const DRIVE_METRES = 5000;
+// A journey that leaves now goes out of date by itself.
+const JOURNEY_LIFE_MS = 15000;
 
 const element = (id) => document.getElementById(id);
 const canvas = element("map");
@@ -29,6 +35,8 @@ const view = { lon: 0, lat: 0, scale: 0 };
 const state = {
   run: -1,
   runSeenAt: 0,
+  // The timetables have runs of their own.
+  transitRun: 0,
   bounds: null,
   isMap: false,
   roads: [],
@@ -126,6 +134,7 @@ const draw = coalesced(async () => {
   pen.lineCap = "round";
   if (state.before?.reachable) stroke([state.before.geometry], "before", 5);
   if (state.route?.reachable) stroke([state.route.geometry], "route", 5);
+  stroke(state.route?.walks ?? [], "walk", 2);
   const closed = state.closures.map((road) => road.line);
   stroke(closed, "closed", 5);
   for (const [a, b] of closed.length <= 20 ? closed : []) {
@@ -138,6 +147,23 @@ const draw = coalesced(async () => {
 });
 
 const knownRun = () => `stale=ok&min_run=${Math.max(0, state.run)}`;
+
+const ridesTransit = () => element("by").value !== "";
+
+function riderTerms() {
+  const leave = element("leave").value;
+  const when = leave ? `&depart_at=${new Date(leave).toISOString()}` : "";
+  return `stale=ok&min_run=${state.transitRun}${when}`;
+}
+
+// It differs whenever a journey, or its reach, may.
+function transitStamp() {
+  const age = element("leave").value ? 0 : Math.floor(performance.now() / JOURNEY_LIFE_MS);
+  return `${state.transitRun} ${age} ${element("by").value === "both" ? state.run : ""}`;
+}
+
+const isOutdated = (answer) =>
+  ridesTransit() ? answer?.stamp !== transitStamp() : answer?.run !== state.run;
 
 const boxOf = (left, top, right, bottom) => [...toDegrees(left, bottom), ...toDegrees(right, top)];
 const isShut = (road) => road.weight < 0;
@@ -202,6 +228,7 @@ const loadRoads = coalesced(async () => {
 });
 
 function describe(route) {
+  if (route.summary) return route.summary;
   if (!route.reachable) return "No route";
   const seconds = Math.round(route.time / 1000);
   return `${Math.floor(seconds / 60)} min ${seconds % 60} s, ${(route.length / 1000).toFixed(1)} km`;
@@ -262,23 +289,31 @@ function showDirections(steps) {
 const placesOf = (ends, route) =>
   ends.map((end, i) => (end.length === 2 ? end : route.geometry.at(-i)));
 
+async function fetchRoute([from, to]) {
+  const trip = `from=${from}&to=${to}&geometry=true`;
+  if (!ridesTransit()) return call(`/v1/route?${trip}&${knownRun()}`);
+  const stamp = transitStamp();
+  const drive = element("by").value === "both" ? `&drive_m=${DRIVE_METRES}` : "";
+  return { stamp, ...asRoute(await call(`/v1/journeys?${trip}${drive}&${riderTerms()}`)) };
+}
+
 const loadRoute = coalesced(async () => {
   const ends = state.ends;
   if (ends.length < 2) return;
-  const route = await call(
-    `/v1/route?from=${ends[0]}&to=${ends[1]}&geometry=true&${knownRun()}`,
-  ).catch((error) => {
+  const route = await fetchRoute(ends).catch((error) => {
     // Asking again would not mend a mistake in the ends.
     if (error.cause !== 400 && error.cause !== 404) throw error;
     // The page has no way to give a radius.
     if (ends === state.ends) setEnds([], error.message.replace(", or give a larger radius", ""));
   });
-  const notes = route ? await describeEnds(route, ends) : "";
-  const steps = route?.reachable && state.isMap ? await directions(placesOf(ends, route)) : [];
+  const notes = route && !route.steps ? await describeEnds(route, ends) : "";
+  const hasTurns = route?.reachable && state.isMap && !route.steps;
+  const steps = hasTurns ? await directions(placesOf(ends, route)) : (route?.steps ?? []);
   if (ends !== state.ends) return;
   element("ends").textContent = notes;
   showDirections(steps);
-  if (state.route && `${state.route.geometry}` !== `${route.geometry}`) {
+  const shapeOf = ({ geometry, summary }) => `${geometry} ${summary}`;
+  if (state.route && shapeOf(state.route) !== shapeOf(route)) {
     state.before = state.route;
     element("change").textContent = `Before run ${route.run}: ${describe(state.before)}`;
   }
@@ -293,7 +328,9 @@ const loadAreas = coalesced(async () => {
   const began = performance.now();
   state.areasDue = Number.POSITIVE_INFINITY;
   const seconds = minutes.split(",").map((each) => each * 60);
-  const areas = await call(`/v1/isochrone?from=${start}&seconds=${seconds}&${knownRun()}`)
+  const [stamp, by] = [transitStamp(), element("by").value];
+  const terms = ridesTransit() ? `mode=transit&${riderTerms()}` : knownRun();
+  const areas = await call(`/v1/isochrone?from=${start}&seconds=${seconds}&${terms}`)
     .catch((error) => {
       if (mayPass(error)) throw error;
       return { run: state.run, features: [], refusal: `No areas: ${error.message}.` };
@@ -302,7 +339,8 @@ const loadAreas = coalesced(async () => {
       state.areasDue = 2 * performance.now() - began + AREAS_REST_MS;
     });
   if (start !== state.ends[0] || minutes !== element("reach").value) return;
-  showAreas(areas, areas.refusal ? [] : minutes.split(","));
+  if (by !== element("by").value) return;
+  showAreas({ ...areas, stamp }, areas.refusal ? [] : minutes.split(","));
 });
 
 function showAreas(areas, minutes) {
@@ -337,7 +375,7 @@ function setEnds(ends, words) {
 
 function saveAddress() {
   const [from, to] = state.ends;
-  const query = Object.entries({ from, to, reach: element("reach").value })
+  const query = Object.entries({ from, to, ...Object.fromEntries(CHOICES.map((id) => [id, element(id).value])) })
     .filter(([, value]) => value)
     .map(([name, value]) => `${name}=${value}`);
   history.replaceState(null, "", `?${query.join("&")}${location.hash}`);
@@ -345,9 +383,10 @@ function saveAddress() {
 
 function followQuery() {
   const query = new URLSearchParams(location.search);
-  const reach = element("reach");
-  reach.value = query.get("reach");
-  if (reach.selectedIndex < 0) reach.value = "";
+  for (const id of CHOICES) {
+    element(id).value = query.get(id);
+    if (element(id).selectedIndex < 0) element(id).value = "";
+  }
   if (!query.get("from")) return;
   const given = [query.get("from"), query.get("to")].filter(Boolean);
   chooseEnds(given.map((end) => end.split(",").map(encodeURIComponent)));
@@ -489,6 +528,7 @@ function noteFresh() {
 async function poll() {
   try {
     const status = await call("/v1/status", STATUS_TIMEOUT_MS);
+    if (!("edges" in status)) throw new Error("This page needs a map, and none is loaded.");
     if (!status.bounds) throw new Error("This graph has no coordinates; load it with --coords.");
     element("problem").textContent = "";
     element("status").textContent = `Run ${status.run}, ${status.edges.toLocaleString("en")} edges`;
@@ -498,11 +538,13 @@ async function poll() {
     if (view.scale === 0) followAddress();
     if (status.run > state.run) noteFresh();
     state.run = status.run;
-    if (status.run !== state.route?.run) loadRoute();
+    element("transit").hidden = !status.transit && !ridesTransit();
+    state.transitRun = status.transit?.run ?? 0;
+    if (isOutdated(state.route)) loadRoute();
     const due = !document.hidden && performance.now() > state.roadsDue;
     if (status.run !== state.roadsRun && due) loadRoads();
     const rested = !document.hidden && performance.now() > state.areasDue;
-    if (status.run !== state.areas?.run && rested) loadAreas();
+    if (isOutdated(state.areas) && rested) loadAreas();
   } catch (error) {
     complain(error);
   }
@@ -554,6 +596,11 @@ canvas.addEventListener("wheel", (event) => {
   zoom(Math.exp(-event.deltaY / 400), event.x, event.y);
 });
 element("reach").addEventListener("change", () => {
+  saveAddress();
+  changeAreas();
+});
+element("transit").addEventListener("change", () => {
+  if (state.ends.length > 0) chooseEnds([...state.ends]);
   saveAddress();
   changeAreas();
 });

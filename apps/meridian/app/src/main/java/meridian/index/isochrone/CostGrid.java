@@ -36,13 +36,17 @@ final class CostGrid implements RoadWalk.Canvas {
   CostGrid(Plane plane, Envelope reached) {
     this.plane = plane;
     double across = Math.max(reached.getWidth(), reached.getHeight());
-    squareMetres = Math.ceil(Math.max(LEAST_SQUARE_METRES, across / MOST_SQUARES_ACROSS));
+    squareMetres = squareMetresFor(across);
     marginSquares = (int) (Math.max(LEAST_MARGIN_METRES, MARGIN_SHARE * across) / squareMetres);
     area = new Envelope(reached);
     area.expandBy((2 * marginSquares + 2) * squareMetres);
     columns = (int) (area.getWidth() / squareMetres) + 1;
     costs = new long[columns * ((int) (area.getHeight() / squareMetres) + 1)];
     Arrays.fill(costs, NO_ROAD);
+  }
+
+  static double squareMetresFor(double metresAcross) {
+    return Math.ceil(Math.max(LEAST_SQUARE_METRES, metresAcross / MOST_SQUARES_ACROSS));
   }
 
   @Override
@@ -112,6 +116,10 @@ final class CostGrid implements RoadWalk.Canvas {
 
   /** From a column and a row to the middle of their square. */
   AffineTransformation toDegrees() {
+    return toDegrees(plane, area, squareMetres);
+  }
+
+  static AffineTransformation toDegrees(Plane plane, Envelope area, double squareMetres) {
     return AffineTransformation.translationInstance(0.5, 0.5)
         .scale(squareMetres, squareMetres)
         .translate(area.getMinX(), area.getMinY())

@@ -137,6 +137,29 @@ public final class Atlas {
         roads.stream().limit(most).toList(), roads.size() > most || !queue.isEmpty());
   }
 
+  /** Is shown an edge, as a {@link RoadFilter} is. */
+  public interface SegmentVisitor {
+    void visit(long tail, long head, Located from, Located to);
+  }
+
+  /** Every loaded edge between two nodes that touches a box, whatever traffic has made of it. */
+  public void visitSegments(Box box, SegmentVisitor visitor) {
+    var queue = new ArrayDeque<>(List.of(new Subtree(root, 0)));
+    while (!queue.isEmpty()) {
+      Shape shape = tables.shape(queue.remove().cell());
+      EdgeVisitor.visit(
+          shape,
+          tables.weights(shape.cell()),
+          (tail, head, _, loaded) -> {
+            if (loaded < 0 || tables.phantoms().endAny(tail, head)) return;
+            Located from = spot(tail);
+            Located to = spot(head);
+            if (from.id() != to.id() && box.touches(from, to)) visitor.visit(tail, head, from, to);
+          });
+      queue.addAll(childrenIn(shape, box));
+    }
+  }
+
   private List<Subtree> childrenIn(Shape shape, Box box) {
     Places places = tables.places(shape.cell());
     long[] children = shape.children().cells();

@@ -11,9 +11,18 @@ public interface Footways {
   /** The metres to each position. Any that is beyond the limit may be {@link #TOO_FAR}. */
   int[] metres(Position from, List<Position> to, int limit);
 
+  /** The points of a walk whose length is within the limit, or else of a straight line. */
+  default List<Position> path(Position from, Position to, int limit) {
+    return List.of(from, to);
+  }
+
   /** Equal for footways that give the same distances. */
   default Object ground() {
     return this;
+  }
+
+  static int metresIn(int seconds) {
+    return 6 * seconds / 5;
   }
 
   /** At 1.2 metres a second. */

@@ -4,6 +4,8 @@ import static meridian.rules.transit.Entry.NONE;
 
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,16 @@ public final class Stops {
   public ZoneId zone(int stop) {
     String own = get(stop).zone();
     return own.isEmpty() ? part(stop).timetable.zone() : ZoneId.of(own);
+  }
+
+  /** That of the stops nearby, which are sought ever farther away. */
+  public ZoneId zoneAt(Position position) {
+    for (int metres = 1000; ; metres *= 4) {
+      List<Integer> near = near(position, metres);
+      if (!near.isEmpty()) {
+        return zone(Collections.min(near, Comparator.comparingInt(it -> position.metresTo(position(it)))));
+      }
+    }
   }
 
   /** The stop itself, if it belongs to no station. */

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import meridian.transit.network.Footways;
 import meridian.transit.network.Live;
+import meridian.transit.network.Position;
 import meridian.transit.search.Journey.Leg;
 import meridian.transit.search.Rounds.Hop;
 
@@ -25,19 +27,26 @@ public final class Planner {
     this.terms = terms;
   }
 
-  /** The quickest way from one end to a stop that is the other, or the other way round. */
-  public static Optional<Direct> direct(End from, End to) {
+  /** The quickest walk between two ends. Between two positions, it has at most so many metres. */
+  public Optional<Direct> direct(End from, End to, int limit) {
+    if (!from.spot().isStop() && !to.spot().isStop()) {
+      Position start = from.spot().position();
+      Position end = to.spot().position();
+      if (start.metresTo(end) > limit) return Optional.empty();
+      int metres = terms.footways().metres(start, List.of(end), limit)[0];
+      return metres > limit
+          ? Optional.empty()
+          : Optional.of(new Direct(new Access(from.spot(), Access.Mode.WALK, Footways.seconds(metres)), to.spot()));
+    }
     List<Direct> ways = new ArrayList<>();
-    from.stops()
-        .forEach((stop, first) -> {
-          Access last = to.stops().get(stop);
-          if (last != null && last.mode() == Access.Mode.NONE) {
-            if (first.mode() != Access.Mode.DRIVE) ways.add(new Direct(first, last.from()));
-          } else if (last != null && first.mode() == Access.Mode.NONE) {
-            ways.add(
-                new Direct(new Access(first.from(), last.mode(), last.seconds()), last.from()));
-          }
-        });
+    from.stops().forEach((stop, first) -> {
+      Access last = to.stops().get(stop);
+      if (last != null && last.mode() == Access.Mode.NONE) {
+        ways.add(new Direct(first, last.from()));
+      } else if (last != null && first.mode() == Access.Mode.NONE) {
+        ways.add(new Direct(new Access(first.from(), last.mode(), last.seconds()), last.from()));
+      }
+    });
     return ways.stream().min(Comparator.comparingInt(it -> it.way().seconds()));
   }
 
@@ -50,8 +59,7 @@ public final class Planner {
    */
   public List<Journey> journeys(
       End from, End to, Optional<Direct> direct, boolean forward, long instant, int seconds) {
-    List<Journey> found =
-        search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
+    List<Journey> found = search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
     return found.stream()
         .map(first -> {
           if (first.rides() == 0) return first;
@@ -76,8 +84,7 @@ public final class Planner {
     if (direct.isPresent() && direct.get().way().seconds() < best) {
       best = direct.get().way().seconds();
       long departure = forward ? instant : instant - best;
-      List<Leg> legs =
-          way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
+      List<Leg> legs = way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
       found.add(new Journey(departure, departure + best, legs));
     }
     var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, best);
@@ -123,8 +130,7 @@ public final class Planner {
     Journey.Ride first = rides.getFirst();
     Access start = Objects.requireNonNull(from.stops().get(first.from().stop()));
     List<Leg> legs =
-        new ArrayList<>(
-            way(start, start.from(), first.from(), first.departure() - start.seconds()));
+        new ArrayList<>(way(start, start.from(), first.from(), first.departure() - start.seconds()));
     legs.add(first);
     for (int i = 1; i < rides.size(); i++) {
       Journey.Ride before = rides.get(i - 1);
@@ -136,11 +142,7 @@ public final class Planner {
                 : hops.get(i - 1).ready() - hops.get(i).time();
         legs.add(
             new Journey.Way(
-                before.to(),
-                next.from(),
-                Access.Mode.WALK,
-                before.arrival(),
-                before.arrival() + seconds));
+                before.to(), next.from(), Access.Mode.WALK, before.arrival(), before.arrival() + seconds));
       }
       legs.add(next);
     }
@@ -160,13 +162,7 @@ public final class Planner {
     int board = Math.min(hop.enter(), hop.leave());
     int alight = Math.max(hop.enter(), hop.leave());
     return new Journey.Ride(
-        spot(hop, board),
-        spot(hop, alight),
-        hop.course(),
-        hop.run(),
-        hop.convoy().dayStart(),
-        board,
-        alight);
+        spot(hop, board), spot(hop, alight), hop.course(), hop.run(), hop.convoy().dayStart(), board, alight);
   }
 
   private Spot spot(Hop hop, int call) {

@@ -1,0 +1,188 @@
+package meridian.transit.street;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import meridian.graph.Earth;
+import meridian.index.RoadIndex;
+import meridian.index.position.Located;
+import meridian.index.position.Projection;
+import meridian.index.position.Snap;
+import meridian.transit.network.Footways;
+import meridian.transit.network.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks along a map's streets, for one request. Lengths are whole centimetres, so that a walk is
+ * exactly as long both ways.
+ */
+public final class StreetWalks implements Footways {
+  /** A position that is farther from any street is off the map. */
+  private static final int MOST_KERB_METRES = 200;
+
+  /** The point of a street that is nearest to a position. */
+  private record Foothold(Position position, Tile.Kerb kerb, Located at) {
+    int offset() {
+      return centimetres(new Located(0, position.longitude(), position.latitude()), at);
+    }
+
+    int along(Located node) {
+      return offset() + centimetres(at, node);
+    }
+  }
+
+  private record Step(Located node, int centimetres, @Nullable Step before) {}
+
+  /** One that passes no node has no steps. */
+  private record Walk(int centimetres, @Nullable Step last, boolean usesStreets) {}
+
+  private final RoadIndex map;
+  private final Object ground;
+  private final Tiles shared;
+  private final LongObjectHashMap<Tile> tiles = new LongObjectHashMap<>();
+
+  /** {@code ground} must be equal only for the same map. */
+  public StreetWalks(RoadIndex map, Object ground, Tiles shared) {
+    this.map = map;
+    this.ground = ground;
+    this.shared = shared;
+  }
+
+  @Override
+  public Object ground() {
+    return ground;
+  }
+
+  @Override
+  public int[] metres(Position from, List<Position> to, int limit) {
+    Optional<Foothold> start = foothold(from);
+    if (start.isEmpty()) return STRAIGHT.metres(from, to, limit);
+    var reached = spread(start.get(), limit);
+    return to.stream()
+        .mapToInt(end -> {
+          int straight = from.metresTo(end);
+          if (straight > limit) return TOO_FAR;
+          Walk walk = foothold(end).map(it -> walk(start.get(), it, reached)).orElse(null);
+          if (walk == null || !walk.usesStreets()) return straight;
+          return walk.centimetres() == TOO_FAR
+              ? TOO_FAR
+              : Math.max(straight, Math.ceilDiv(walk.centimetres(), 100));
+        })
+        .toArray();
+  }
+
+  @Override
+  public List<Position> path(Position from, Position to, int limit) {
+    List<Position> path = new ArrayList<>(List.of(from));
+    Optional<Foothold> start = foothold(from);
+    Optional<Foothold> end = foothold(to);
+    if (start.isPresent() && end.isPresent()) {
+      Walk walk = walk(start.get(), end.get(), spread(start.get(), limit));
+      if (walk.usesStreets() && walk.centimetres() <= 100 * limit) {
+        List<Step> steps = Stream.iterate(walk.last(), Objects::nonNull, it -> Objects.requireNonNull(it).before()).filter(Objects::nonNull).toList();
+        path.add(position(start.get().at()));
+        steps.reversed().forEach(step -> path.add(position(step.node())));
+        path.add(position(end.get().at()));
+      }
+    }
+    path.add(to);
+    return path;
+  }
+
+  private static Position position(Located spot) {
+    return new Position(spot.longitude(), spot.latitude());
+  }
+
+  private static int centimetres(Located one, Located other) {
+    return (int) Math.round(100 * one.metresTo(other.longitude(), other.latitude()));
+  }
+
+  private static Walk walk(Foothold from, Foothold to, LongObjectHashMap<Step> reached) {
+    int offsets = from.offset() + to.offset();
+    // Two places in one square or park are nearer to each other than to its streets.
+    if (100L * from.position().metresTo(to.position()) <= offsets) return new Walk(0, null, false);
+    Tile.Kerb kerb = to.kerb();
+    if (kerb.equals(from.kerb()) || kerb.equals(new Tile.Kerb(from.kerb().other(), from.kerb().one()))) {
+      return new Walk(offsets + centimetres(from.at(), to.at()), null, true);
+    }
+    var best = new Walk(TOO_FAR, null, true);
+    for (Located node : List.of(kerb.one(), kerb.other())) {
+      Step last = reached.get(node.id());
+      if (last != null && last.centimetres() + to.along(node) < best.centimetres()) {
+        best = new Walk(last.centimetres() + to.along(node), last, true);
+      }
+    }
+    return best;
+  }
+
+  /** Dijkstra's search. */
+  private LongObjectHashMap<Step> spread(Foothold start, int limit) {
+    var reached = new LongObjectHashMap<Step>();
+    var queue = new PriorityQueue<>(Comparator.comparingInt(Step::centimetres));
+    for (Located node : List.of(start.kerb().one(), start.kerb().other())) {
+      queue.add(new Step(node, start.along(node), null));
+    }
+    while (!queue.isEmpty() && queue.element().centimetres() <= 100 * limit) {
+      Step step = queue.remove();
+      Located node = step.node();
+      if (!reached.putIfAbsent(node.id(), step)) continue;
+      for (Located next : tile(tileOf(node.longitude()), tileOf(node.latitude())).neighboursOf(node)) {
+        if (!reached.containsKey(next.id())) {
+          queue.add(new Step(next, step.centimetres() + centimetres(node, next), step));
+        }
+      }
+    }
+    return reached;
+  }
+
+  private Optional<Foothold> foothold(Position position) {
+    int longitude = position.longitude();
+    int latitude = position.latitude();
+    double perMetre = 1e6 / Earth.METRES_PER_DEGREE;
+    double stretch = 1 / Math.max(0.02, Earth.eastScale(latitude));
+    int north = (int) (MOST_KERB_METRES * perMetre);
+    int east = (int) (north * stretch);
+    var projection = new Projection(longitude, latitude);
+    Snap nearest = null;
+    Foothold found = null;
+    for (int column = tileOf(longitude - east); column <= tileOf(longitude + east); column++) {
+      for (int row = tileOf(latitude - north); row <= tileOf(latitude + north); row++) {
+        for (Tile.Kerb kerb : tile(column, row).kerbs) {
+          double reach = perMetre * (1 + (nearest == null ? MOST_KERB_METRES : nearest.metres()));
+          if (gap(latitude, kerb.one().latitude(), kerb.other().latitude()) > reach
+              || gap(longitude, kerb.one().longitude(), kerb.other().longitude()) > reach * stretch) {
+            continue;
+          }
+          Snap snap = projection.onto(kerb.one(), kerb.other());
+          if (snap.metres() <= MOST_KERB_METRES
+              && (nearest == null || Snap.NEAREST_FIRST.compare(snap, nearest) < 0)) {
+            nearest = snap;
+            found = new Foothold(position, kerb, snap.at());
+          }
+        }
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  private static int gap(int value, int one, int other) {
+    return Math.max(Math.min(one, other) - value, value - Math.max(one, other));
+  }
+
+  private static int tileOf(int millionths) {
+    return Math.floorDiv(millionths, Tile.SIDE);
+  }
+
+  private Tile tile(int column, int row) {
+    long key = ((long) column << Integer.SIZE) + row;
+    if (!tiles.containsKey(key)) {
+      tiles.put(key, shared.get(new Tiles.Key(ground, column, row), () -> new Tile(column, row, map)));
+    }
+    return tiles.get(key);
+  }
+}
