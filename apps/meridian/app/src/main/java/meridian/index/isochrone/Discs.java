@@ -42,7 +42,7 @@ public final class Discs {
       double x = (plane.x(disc.centre()) - area.getMinX()) / squareMetres;
       double y = (plane.y(disc.centre()) - area.getMinY()) / squareMetres;
       double radius = disc.metres() / squareMetres;
-      squares.set((int) y * columns + (int) x);
+      squares.set(((int) y) * columns + (int) x);
       for (int row = (int) Math.round(y - radius); row < Math.round(y + radius); row++) {
         double north = row + 0.5 - y;
         double half = Math.sqrt(Math.max(0, radius * radius - north * north));

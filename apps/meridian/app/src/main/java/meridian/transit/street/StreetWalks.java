@@ -107,7 +107,7 @@ public final class StreetWalks implements Footways {
     // Two places in one square or park are nearer to each other than to its streets.
     if (100L * from.position().metresTo(to.position()) <= offsets) return new Walk(0, null, false);
     Tile.Kerb kerb = to.kerb();
-    if (kerb.equals(from.kerb()) || kerb.equals(new Tile.Kerb(from.kerb().other(), from.kerb().one()))) {
+    if (kerb.equals(from.kerb())) {
       return new Walk(offsets + centimetres(from.at(), to.at()), null, true);
     }
     var best = new Walk(TOO_FAR, null, true);

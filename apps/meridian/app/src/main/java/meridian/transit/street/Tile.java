@@ -16,7 +16,7 @@ final class Tile {
   /** In millionths of a degree. */
   static final int SIDE = 10_000;
 
-  /** A piece of street at which a walk may begin or end. */
+  /** A piece of street at which a walk may begin or end. Its lower id comes first. */
   record Kerb(Located one, Located other) {}
 
   final List<Kerb> kerbs = new ArrayList<>();
@@ -33,7 +33,9 @@ final class Tile {
           Street street = junction.street(junction.armAlong(to.id()));
           if (isWalkable(street) && join(from, to)) {
             join(to, from);
-            if (isOpen.admits(tail, head, from, to)) kerbs.add(new Kerb(from, to));
+            if (isOpen.admits(tail, head, from, to)) {
+ kerbs.add(new Kerb(from.id() < to.id() ? from : to, from.id() < to.id() ? to : from));
+}
           }
         });
   }
