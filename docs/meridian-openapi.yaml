@@ -354,7 +354,7 @@ paths:
       summary: Save the trip updates of a GTFS-Realtime message.
       parameters:
         - { name: feed, in: query, schema: { type: string, maxLength: 200, default: "" }, description: Its source. A full dataset replaces all that this one has said. }
-        - { name: timetable, in: query, schema: { type: string }, description: Where to look first for its ids. By default it is the one with the feed's name. }
+        - { name: timetable, in: query, schema: { type: string }, description: "The only one in which to look for its ids. By default it is the one with the feed's name, or else all." }
         - { name: ttl, in: query, schema: { type: integer, minimum: 1, maximum: 315360000, default: 600 }, description: Seconds until its reports expire. }
         - $ref: "#/components/parameters/key"
       requestBody:

@@ -48,7 +48,7 @@ final class JourneyRequest {
     Planner planner = rider.planner(around);
     End start = rider.end(from, around);
     End finish = rider.end(to, around);
-    Optional<Planner.Direct> direct = planner.direct(start, finish, 2 * rider.accessMetres());
+    Optional<Planner.Direct> direct = planner.direct(start, finish, rider.walkAloneMetres());
     Optional<Drives> drives = drives() ? Optional.of(drivesFrom(start, around)) : Optional.empty();
     drives.ifPresent(it -> it.offerTo(start, driveMetres, rider.changeSeconds(), around.live().network.stops));
     List<Journey> journeys =

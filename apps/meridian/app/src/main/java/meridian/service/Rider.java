@@ -57,6 +57,11 @@ record Rider(TravelTime when, int changeSeconds, int walkMetres, int accessMetre
         (int) call.number("max_changes", 0, MOST_CHANGES).orElse(USUAL_CHANGES));
   }
 
+  /** A journey without a ride may be as long on foot as one with a walk at each end. */
+  int walkAloneMetres() {
+    return 2 * accessMetres;
+  }
+
   private Terms terms(Surroundings around) {
     return new Terms(changeSeconds, walkMetres, mostChanges, around.footways());
   }

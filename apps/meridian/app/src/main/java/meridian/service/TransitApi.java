@@ -23,10 +23,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import meridian.graph.BadInputException;
+import meridian.graph.Numbers;
 import meridian.rules.transit.Message;
+import meridian.rules.transit.TripReport;
 import meridian.transit.gtfs.RealtimeMessage;
 import meridian.transit.gtfs.RealtimeMessage.Rejection;
 import meridian.transit.network.Live;
+import meridian.transit.network.Part;
 import meridian.transit.store.TransitSpace;
 import meridian.transit.street.Tiles;
 
@@ -118,7 +122,6 @@ final class TransitApi implements AutoCloseable {
     if (feed.length() > LONGEST_NAME) {
       throw HttpError.badRequest("a feed's name has at most " + LONGEST_NAME + " characters");
     }
-    String timetable = call.query("timetable").orElse(feed);
     int ttl =
         (int) call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS).orElse(USUAL_TTL_SECONDS);
     var _ = call.idempotencyKey();
@@ -131,7 +134,7 @@ final class TransitApi implements AutoCloseable {
                 .thenApplyAsync(
                     _ ->
                         RealtimeMessage.parse(
-                            call.body(), timetable, roads.clock.epochMillis() / 1000),
+                            call.body(), roads.clock.epochMillis() / 1000),
                     writes)
                 .thenCompose(message -> post(call, message, feed, ttl, true)));
   }
@@ -143,9 +146,14 @@ final class TransitApi implements AutoCloseable {
     return link.at(call, new Freshness(stale, OptionalLong.empty(), PATIENCE))
         .thenComposeAsync(
             served -> {
-              Checked checked = check(message, served.live());
+              List<Part> parts = partsFor(call, feed, served.live());
+              if (stale && parts.isEmpty()) return post(call, message, feed, ttl, false);
+              if (parts.isEmpty()) {
+                throw new HttpError(404, "unknown_timetable", "unknown timetable " + Numbers.shown(call.query("timetable").orElse("")));
+              }
+              Checked checked = check(message, served.live(), parts);
               if (stale && !checked.allFit()) return post(call, message, feed, ttl, false);
-              requireTimetable(call, served.live());
+              
               if (!checked.entities().isEmpty() && served.source().isFull()) {
                 throw RefusalFields.noRoom(
                     "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl");
@@ -163,28 +171,29 @@ final class TransitApi implements AutoCloseable {
             writes);
   }
 
-  private static void requireTimetable(HttpCall call, Live live) {
-    Optional<String> name = call.query("timetable");
-    if (name.isPresent()
-        && live.network.parts.stream().noneMatch(it -> it.name().equals(name.get()))) {
-      throw new HttpError(404, "unknown_timetable", "unknown timetable " + name.get());
-    }
+  /** The timetables in which to look for a message's ids. */
+  private static List<Part> partsFor(HttpCall call, String feed, Live live) {
+    Optional<String> given = call.query("timetable");
+    List<Part> named = live.network.parts.stream().filter(it -> it.name().equals(given.orElse(feed))).toList();
+    return named.isEmpty() && given.isEmpty() ? live.network.parts : named;
   }
 
-  private static Checked check(RealtimeMessage message, Live live) {
+  private static Checked check(RealtimeMessage message, Live live, List<Part> parts) {
     List<Message.Entity> entities = new ArrayList<>();
     List<Rejection> rejected = new ArrayList<>(message.unreadable());
     Map<String, Integer> uses = new HashMap<>();
     for (RealtimeMessage.Update update : message.updates()) {
-      Optional<String> objection = update.report().flatMap(live::objectionTo);
-      if (objection.isPresent()) {
-        rejected.add(new Rejection(update.entity(), objection.get()));
+      Optional<TripReport> report;
+      try {
+        report = update.report().map(it -> live.pin(it, parts));
+      } catch (BadInputException e) {
+        rejected.add(new Rejection(update.entity(), e.reason()));
         continue;
       }
       // Some producers give all of a dataset's entities one id.
       int use = message.isFull() ? uses.merge(update.entity(), 1, Integer::sum) : 1;
       entities.add(
-          new Message.Entity(TransitSpace.hash(use + " " + update.entity()), update.report()));
+          new Message.Entity(TransitSpace.hash(use + " " + update.entity()), report));
     }
     return new Checked(entities, rejected, rejected.size() == message.unreadable().size());
   }

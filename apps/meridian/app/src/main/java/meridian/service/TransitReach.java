@@ -17,7 +17,7 @@ import meridian.transit.search.End;
 /** Answers {@code /v1/isochrone?mode=transit}. */
 final class TransitReach {
   /** Where a last walk may begin, and when. */
-  private record Landing(Position position, int seconds) {}
+  private record Landing(Position position, int seconds, int mostMetres) {}
 
   private final Rider rider;
   private final Rider.Where where;
@@ -39,8 +39,9 @@ final class TransitReach {
     End end = rider.end(where, around);
     Map<Integer, Integer> reached =
         rider.planner(around).reach(end, where.isStart(), rider.when().second(), limits.getFirst().intValue());
-    List<Landing> landings = new ArrayList<>(List.of(new Landing(end.spot().position(), 0)));
-    reached.forEach((stop, seconds) -> landings.add(new Landing(around.live().network.stops.position(stop), seconds)));
+    int alone = end.spot().isStop() ? rider.accessMetres() : rider.walkAloneMetres();
+    List<Landing> landings = new ArrayList<>(List.of(new Landing(end.spot().position(), 0, alone)));
+    reached.forEach((stop, seconds) -> landings.add(new Landing(around.live().network.stops.position(stop), seconds, rider.accessMetres())));
     var grid = new Discs(located(end.spot().position()), discs(landings, limits.getFirst()));
     var json = new JsonBytes(64 << 10);
     json.raw("{\"type\":\"FeatureCollection\",\"run\":").number(around.live().run);
@@ -50,7 +51,7 @@ final class TransitReach {
   private List<Discs.Disc> discs(List<Landing> landings, long limit) {
     return landings.stream()
         .filter(it -> it.seconds() <= limit)
-        .map(it -> new Discs.Disc(located(it.position()), Math.min(rider.accessMetres(), Footways.metresIn((int) limit - it.seconds()))))
+        .map(it -> new Discs.Disc(located(it.position()), Math.min(it.mostMetres(), Footways.metresIn((int) limit - it.seconds()))))
         .toList();
   }
 

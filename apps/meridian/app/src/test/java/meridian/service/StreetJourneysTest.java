@@ -140,7 +140,7 @@ class StreetJourneysTest {
               ? "from=0.001,0.001&depart_at=2026-06-01T05:55:00Z"
               : "to=0.3,0.001&arrive_by=2026-06-01T06:32:00Z";
       JsonNode area = ok(client.get("/v1/isochrone?mode=transit&seconds=2300&" + terms)).at("/features/0/geometry/coordinates");
-      assertThat(area).hasSize(3);
+      assertThat(area).hasSize(forward ? 2 : 3);
       int inside = 0;
       for (int i = 0; i < 150; i++) {
         double east = List.of(0.026, forward ? 0.3 : 0).get(i % 2) + random.nextDouble(-0.01, 0.01);

@@ -47,10 +47,9 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
   /**
    * Reads a request's body.
    *
-   * @param timetable where to look for its ids first
    * @param now in seconds since 1970, for a message without a timestamp
    */
-  public static RealtimeMessage parse(byte[] body, String timetable, long now) {
+  public static RealtimeMessage parse(byte[] body, long now) {
     try {
       List<ByteString> headers = fields(body, FeedMessage.HEADER_FIELD_NUMBER);
       FeedHeader header = FeedHeader.parseFrom(ByteString.copyFrom(headers));
@@ -65,7 +64,7 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
         FeedEntity entity = FeedEntity.parseFrom(bytes);
         callCount += entity.getTripUpdate().getStopTimeUpdateCount();
         if (callCount > MOST_CALLS) throw tooLarge();
-        message.add(entity, timetable, madeAt);
+        message.add(entity, madeAt);
       }
       return message;
     } catch (IOException e) {
@@ -97,12 +96,12 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
             .formatted(MOST_ENTITIES, MOST_ENTITY_BYTES >> 10, MOST_CALLS));
   }
 
-  private void add(FeedEntity entity, String timetable, long madeAt) {
+  private void add(FeedEntity entity, long madeAt) {
     try {
       if (entity.getIsDeleted()) {
         updates.add(new Update(entity.getId(), Optional.empty()));
       } else if (entity.hasTripUpdate()) {
-        TripReport report = report(entity.getTripUpdate(), timetable, madeAt);
+        TripReport report = report(entity.getTripUpdate(), madeAt);
         updates.add(new Update(entity.getId(), Optional.of(report)));
       }
     } catch (BadInputException e) {
@@ -110,14 +109,14 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
     }
   }
 
-  private static TripReport report(TripUpdate update, String timetable, long madeAt) {
+  private static TripReport report(TripUpdate update, long madeAt) {
     TripDescriptor trip = update.getTrip();
     Kind kind = kind(trip);
     TripUpdate.TripProperties copy = update.getTripProperties();
     String day = kind == Kind.DUPLICATED ? copy.getStartDate() : trip.getStartDate();
     String start = kind == Kind.DUPLICATED ? copy.getStartTime() : trip.getStartTime();
     return new TripReport(
-        timetable,
+        Entry.NONE,
         kind,
         id(trip.getTripId()),
         kind == Kind.DUPLICATED ? copy.getTripId() : "",

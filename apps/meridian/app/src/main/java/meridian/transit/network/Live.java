@@ -1,7 +1,7 @@
 package meridian.transit.network;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import meridian.graph.BadInputException;
 import meridian.rules.transit.TripReport;
@@ -48,19 +48,34 @@ public final class Live {
     return detours.visits().at(berth);
   }
 
-  /** Why a new report would have no effect, if so. */
-  public Optional<String> objectionTo(TripReport report) {
-    try {
-      Placement placed = Placer.place(network, report, 0);
-      boolean cancelsNothing =
-          placed.run() == null
-              && placed.subject() instanceof Placement.Unplanned
-              && !detours.subjects().contains(placed.subject());
-      return cancelsNothing
-          ? Optional.of(Placer.unknown("trip", report.trip()).reason())
-          : Optional.empty();
-    } catch (BadInputException e) {
-      return Optional.of(e.reason());
+  /**
+   * Ties a new report to the one timetable that it fits, so that no later load can change that.
+   *
+   * @param parts those in which to look
+   * @throws BadInputException if it would have no effect
+   */
+  public TripReport pin(TripReport report, List<Part> parts) {
+    List<Part> fitting = new ArrayList<>();
+    for (Part part : parts) {
+      var placer = new Placer(network, part, report, 0);
+      if (placer.knowsIt() || cancelsAddedTrip(report, placer)) fitting.add(part);
     }
+    if (fitting.size() > 1) {
+      throw new BadInputException("several timetables have these ids; choose one with timetable=NAME");
+    }
+    Part part = fitting.isEmpty() ? parts.getFirst() : fitting.getFirst();
+    Placement placed = new Placer(network, part, report, 0).place();
+    if (isIdle(placed)) throw Placer.unknown("trip", report.trip());
+    return report.pinned(part.lineage);
+  }
+
+  private boolean cancelsAddedTrip(TripReport report, Placer placer) {
+    return report.kind() == TripReport.Kind.CANCELLED && !report.trip().isEmpty() && !isIdle(placer.place());
+  }
+
+  private boolean isIdle(Placement placed) {
+    return placed.run() == null
+        && placed.subject() instanceof Placement.Unplanned
+        && !detours.subjects().contains(placed.subject());
   }
 }

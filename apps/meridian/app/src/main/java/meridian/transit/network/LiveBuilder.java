@@ -74,8 +74,9 @@ public final class LiveBuilder {
   }
 
   private @Nullable Placement placed(Report report) {
+    Part part = network.partsByLineage.get(report.says().timetable());
     try {
-      return Placer.place(network, report.says(), report.order());
+      return part == null ? null : new Placer(network, part, report.says(), report.order()).place();
     } catch (BadInputException | DateTimeException _) {
       // It was made for a timetable that has been replaced, or by hand.
       return null;

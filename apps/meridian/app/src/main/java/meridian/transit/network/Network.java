@@ -1,5 +1,6 @@
 package meridian.transit.network;
 
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,11 +20,15 @@ public final class Network {
   final List<Schedule> schedules = new ArrayList<>();
   final Visits visits;
 
-  public Network(List<Timetable> timetables) {
+  final LongObjectHashMap<Part> partsByLineage = new LongObjectHashMap<>();
+
+  /** Takes the timetables by their lineages. */
+  public Network(Map<Long, Timetable> timetables) {
     int firstStop = 0;
-    for (Timetable timetable : timetables) {
-      parts.add(new Part(timetable, firstStop));
-      firstStop += timetable.stops().size();
+    for (var each : timetables.entrySet()) {
+      parts.add(new Part(each.getValue(), each.getKey(), firstStop));
+      partsByLineage.put(each.getKey(), parts.getLast());
+      firstStop += each.getValue().stops().size();
     }
     stops = new Stops(parts);
     berths = new Berths(parts, stops);

@@ -13,6 +13,7 @@ import meridian.transit.Timetable;
 /** One of a network's timetables, with its ids. Its stops have the network's numbers. */
 public final class Part {
   public final Timetable timetable;
+  final long lineage;
   final int firstStop;
   private final ObjectIntHashMap<String> stops;
   private final ObjectIntHashMap<String> routes;
@@ -22,7 +23,8 @@ public final class Part {
   /** Each trip's course, by the network's numbers. */
   final int[] courses;
 
-  Part(Timetable timetable, int firstStop) {
+  Part(Timetable timetable, long lineage, int firstStop) {
+    this.lineage = lineage;
     this.timetable = timetable;
     this.firstStop = firstStop;
     stops = numbered(timetable.stops(), Entry.Stop::id, firstStop);

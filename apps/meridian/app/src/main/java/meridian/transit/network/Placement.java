@@ -17,5 +17,5 @@ record Placement(long order, Subject subject, int day, @Nullable Run run, @Nulla
   record Planned(int course, int run, int day) implements Subject {}
 
   /** One that no timetable has, by what its feed calls it. */
-  record Unplanned(String feed, String trip, int day, int start) implements Subject {}
+  record Unplanned(long timetable, String trip, int day, int start) implements Subject {}
 }

@@ -3,11 +3,10 @@ package meridian.transit.network;
 import static meridian.rules.transit.Entry.NONE;
 import static meridian.transit.ServiceDays.DAY_SECONDS;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
@@ -18,76 +17,60 @@ import meridian.rules.transit.TripReport.Kind;
 import meridian.transit.ServiceDays;
 import org.jspecify.annotations.Nullable;
 
-/** Finds what one report means in a network, or says why it means nothing. */
+/** Finds what one report means in a timetable, or says why it means nothing. */
 final class Placer {
   private static final long LAST_SECOND = LocalDate.of(9999, 1, 1).toEpochDay() * DAY_SECONDS;
 
   private final Network network;
+  private final Part part;
   private final TripReport report;
   private final long order;
 
-  private Placer(Network network, TripReport report, long order) {
+  Placer(Network network, Part part, TripReport report, long order) {
     this.network = network;
+    this.part = part;
     this.report = report;
     this.order = order;
   }
 
-  /** Throws {@link BadInputException} if the report does not fit. */
-  static Placement place(Network network, TripReport report, long order) {
-    return new Placer(network, report, order).place();
+  /** Whether the timetable has the id by which the report is found. */
+  boolean knowsIt() {
+    if (isWhollyNew()) return part.stop(stopId(ownCalls().getFirst())) != NONE;
+    return (report.trip().isEmpty() ? part.route(report.route()) : part.trip(report.trip())) != NONE;
   }
 
-  private Placement place() {
+  private boolean isWhollyNew() {
+    return report.kind() == Kind.ADDED && hasOwnTimes();
+  }
+
+  /** Throws {@link BadInputException} if the report does not fit. */
+  Placement place() {
     String id = report.trip();
-    if (report.kind() == Kind.ADDED && hasOwnTimes()) return added();
-    if (id.isEmpty()) {
-      Part part =
-          partWith(it -> it.route(report.route()) != NONE)
-              .orElseThrow(
-                  () -> new BadInputException("it names neither a trip nor a known route"));
-      return planned(part, part.trip(byRoute(part).id()));
+    if (isWhollyNew()) return added();
+    if (knowsIt()) return planned(part.trip(id.isEmpty() ? byRoute().id() : id));
+    if (id.isEmpty()) throw new BadInputException("it names neither a trip nor a known route");
+    if (report.kind() == Kind.ADDED) {
+      throw new BadInputException("an added trip needs two stops, each with a stop_id and a time");
     }
-    Optional<Part> part = partWith(it -> it.trip(id) != NONE);
-    if (part.isPresent()) return planned(part.get(), part.get().trip(id));
-    return switch (report.kind()) {
-      case CANCELLED -> new Placement(order, unplanned(id, NONE), NONE, null, null);
-      case ADDED ->
-          throw new BadInputException(
-              "an added trip needs two stops, each with a stop_id and a time");
-      default -> throw unknown("trip", id);
-    };
+    if (report.kind() != Kind.CANCELLED) throw unknown("trip", id);
+    int day = report.day().orElseGet(() -> localDay(report.madeAt()));
+    return new Placement(order, unplanned(id, day, NONE), day, null, null);
   }
 
   static BadInputException unknown(String kind, String id) {
     return new BadInputException("unknown " + kind + " " + Numbers.shown(id));
   }
 
-  private Optional<Part> partWith(Predicate<Part> has) {
-    Part found = null;
-    int count = 0;
-    for (Part part : network.parts) {
-      if (!has.test(part)) continue;
-      if (part.name().equals(report.timetable())) return Optional.of(part);
-      found = part;
-      count++;
-    }
-    if (count > 1) {
-      throw new BadInputException(
-          "several timetables have these ids; choose one with timetable=NAME");
-    }
-    return Optional.ofNullable(found);
+  private Placement.Subject unplanned(String trip, int day, int start) {
+    return new Placement.Unplanned(part.lineage, trip, day, start);
   }
 
-  private Placement.Subject unplanned(String trip, int start) {
-    return new Placement.Unplanned(report.timetable(), trip, report.day().orElse(NONE), start);
-  }
-
-  private Entry.Trip byRoute(Part part) {
+  private Entry.Trip byRoute() {
     List<Entry.Trip> fitting =
         part.tripsOf(part.route(report.route())).stream()
             .filter(trip -> report.direction().orElse(trip.direction()) == trip.direction())
             .filter(trip -> Arrays.binarySearch(trip.starts(), report.start().orElse(NONE)) >= 0)
-            .filter(trip -> report.day().isPresent() && runs(part, trip, report.day().getAsInt()))
+            .filter(trip -> report.day().isPresent() && runs(trip, report.day().getAsInt()))
             .toList();
     if (fitting.size() != 1) {
       throw new BadInputException(
@@ -97,11 +80,11 @@ final class Placer {
     return fitting.getFirst();
   }
 
-  private static boolean runs(Part part, Entry.Trip trip, int day) {
+  private boolean runs(Entry.Trip trip, int day) {
     return ServiceDays.includes(part.timetable.calendars().get(trip.calendar()), day);
   }
 
-  private Placement planned(Part part, int number) {
+  private Placement planned(int number) {
     Entry.Trip trip = part.timetable.trips().get(number);
     Entry.Pattern pattern = part.timetable.patterns().get(trip.pattern());
     Course course = network.schedules.get(part.courses[number]).course;
@@ -125,14 +108,14 @@ final class Placer {
                 false,
                 null);
     boolean keepsCalls = report.kind() != Kind.CANCELLED && report.kind() != Kind.REROUTED;
-    @Nullable Call[] calls = keepsCalls ? matched(part, pattern) : new Call[0];
-    int day = day(part, trip, plan, calls, isCopy);
+    @Nullable Call[] calls = keepsCalls ? matched(pattern) : new Call[0];
+    int day = day(trip, plan, calls, isCopy);
     Placement.Subject subject =
         place == NONE
-            ? unplanned(id, id.equals(trip.id()) ? start : NONE)
+            ? unplanned(id, day, id.equals(trip.id()) ? start : NONE)
             : new Placement.Planned(part.courses[number], place, day);
     if (report.kind() == Kind.CANCELLED) return new Placement(order, subject, day, null, null);
-    if (report.kind() == Kind.REROUTED) return ofOwnCalls(part, subject, day, plan.trip(), number);
+    if (report.kind() == Kind.REROUTED) return ofOwnCalls(subject, day, plan.trip(), number);
 
     byte[] doors = pattern.doors();
     int[] berths = course.berths();
@@ -142,9 +125,9 @@ final class Placer {
       if (call.skipped()) {
         doors = doors == pattern.doors() ? doors.clone() : doors;
         doors[i] = 0;
-      } else if (!stopId(call).isEmpty() && stop(part, call) != network.berths.stop(berths[i])) {
+      } else if (!stopId(call).isEmpty() && stop(call) != network.berths.stop(berths[i])) {
         berths = berths == course.berths() ? berths.clone() : berths;
-        berths[i] = network.berths.of(stop(part, call), trip.route(), number);
+        berths[i] = network.berths.of(stop(call), trip.route(), number);
       }
     }
     long dayStart = ServiceDays.start(day, part.timetable.zone());
@@ -155,7 +138,7 @@ final class Placer {
         subject,
         day,
         new Run(plan.trip(), start, times, doors, true, plan),
-        keepsCourse ? null : new Course(part, berths, new Run[0]));
+        keepsCourse ? null : new Course( berths, new Run[0]));
   }
 
   private static Entry.Trip unlisted(String id, String headsign, int route) {
@@ -166,32 +149,32 @@ final class Placer {
     return call.movedTo().isEmpty() ? call.stop() : call.movedTo();
   }
 
-  private static int stop(Part part, Call call) {
+  private int stop(Call call) {
     int stop = part.stop(stopId(call));
     if (stop == NONE) throw unknown("stop", stopId(call));
     return stop;
   }
 
   /** The report of each of a pattern's calls. */
-  private @Nullable Call[] matched(Part part, Entry.Pattern pattern) {
+  private @Nullable Call[] matched(Entry.Pattern pattern) {
     @Nullable Call[] calls = new Call[pattern.stops().length];
     int next = 0;
     for (Call call : report.calls()) {
       int place =
           call.sequence() == NONE
-              ? byStop(part, pattern, call, next)
-              : bySequence(part, pattern, call);
+              ? byStop(pattern, call, next)
+              : bySequence(pattern, call);
       calls[place] = call;
       next = place + 1;
     }
     return calls;
   }
 
-  private int bySequence(Part part, Entry.Pattern pattern, Call call) {
+  private int bySequence(Entry.Pattern pattern, Call call) {
     int place = Arrays.binarySearch(pattern.sequences(), (int) call.sequence());
     if (place < 0) throw new BadInputException("the trip has no stop_sequence " + call.sequence());
     boolean namesStop = !call.stop().isEmpty() && call.movedTo().isEmpty();
-    if (namesStop && !sharesStation(part, pattern.stops()[place], stop(part, call))) {
+    if (namesStop && !sharesStation(pattern.stops()[place], stop(call))) {
       throw new BadInputException(
           "the trip's stop_sequence %d is not at %s"
               .formatted(call.sequence(), Numbers.shown(call.stop())));
@@ -200,28 +183,31 @@ final class Placer {
   }
 
   /** A trip may pass a stop twice, so the search goes on from the last report's call. */
-  private int byStop(Part part, Entry.Pattern pattern, Call call, int next) {
-    int stop = stop(part, call);
+  private int byStop(Entry.Pattern pattern, Call call, int next) {
+    int stop = stop(call);
     int samePlace = NONE;
     int count = pattern.stops().length;
+    // A lone arrival at the stop where a loop begins and ends is at its end.
+    boolean onlyArrives = Forecast.isKnown(call.arrival()) && !Forecast.isKnown(call.departure());
+    int first = onlyArrives && report.calls().size() == 1 ? 1 : next;
     for (int i = 0; i < count; i++) {
-      int place = (next + i) % count;
+      int place = (first + i) % count;
       if (part.firstStop + pattern.stops()[place] == stop) return place;
-      if (samePlace == NONE && sharesStation(part, pattern.stops()[place], stop)) samePlace = place;
+      if (samePlace == NONE && sharesStation(pattern.stops()[place], stop)) samePlace = place;
     }
     if (samePlace != NONE) return samePlace;
     throw new BadInputException("the trip does not call at " + Numbers.shown(stopId(call)));
   }
 
-  private boolean sharesStation(Part part, int ownStop, int stop) {
+  private boolean sharesStation(int ownStop, int stop) {
     return network.stops.station(part.firstStop + ownStop) == network.stops.station(stop);
   }
 
   /** The stated day, or else the one whose run is nearest to the report's times. */
-  private int day(Part part, Entry.Trip trip, Run plan, @Nullable Call[] calls, boolean isCopy) {
+  private int day(Entry.Trip trip, Run plan, @Nullable Call[] calls, boolean isCopy) {
     if (report.day().isPresent()) {
       int day = report.day().getAsInt();
-      if (isCopy || runs(part, trip, day)) return day;
+      if (isCopy || runs(trip, day)) return day;
       throw new BadInputException("the trip does not run on " + LocalDate.ofEpochDay(day));
     }
     long instant = report.madeAt();
@@ -237,10 +223,11 @@ final class Placer {
     }
     int nearest = NONE;
     long leastGap = DAY_SECONDS;
-    for (int day = utcDay(instant) - last / DAY_SECONDS - 2; day <= utcDay(instant) + 2; day++) {
+    int today = localDay(instant);
+    for (int day = today - last / DAY_SECONDS - 2; day <= today + 1; day++) {
       long second = instant - ServiceDays.start(day, part.timetable.zone());
       long gap = Math.abs(second - Math.clamp(second, first, last));
-      if (gap < leastGap && (isCopy || runs(part, trip, day))) {
+      if (gap < leastGap && (isCopy || runs(trip, day))) {
         nearest = day;
         leastGap = gap;
       }
@@ -250,11 +237,11 @@ final class Placer {
         "the trip does not run within a day of the report; give start_date");
   }
 
-  private static int utcDay(long instant) {
+  private int localDay(long instant) {
     if (instant < 0 || instant > LAST_SECOND) {
       throw new BadInputException(instant + " is no time in seconds since 1970");
     }
-    return (int) (instant / DAY_SECONDS);
+    return (int) LocalDate.ofInstant(Instant.ofEpochSecond(instant), part.timetable.zone()).toEpochDay();
   }
 
   private static TripReport.Moment instantOf(Call call) {
@@ -273,20 +260,15 @@ final class Placer {
 
   private Placement added() {
     if (report.trip().isEmpty()) throw new BadInputException("an added trip needs a trip_id");
-    Call first = ownCalls().getFirst();
-    Part part =
-        partWith(it -> it.stop(stopId(first)) != NONE)
-            .orElseThrow(() -> unknown("stop", stopId(first)));
+    int day = localDay(instantOf(ownCalls().getFirst()).seconds());
     return ofOwnCalls(
-        part,
-        unplanned(report.trip(), NONE),
-        utcDay(instantOf(first).seconds()),
+        unplanned(report.trip(), report.day().orElse(day), NONE),
+        day,
         unlisted(report.trip(), "", part.route(report.route())),
         NONE);
   }
 
-  private Placement ofOwnCalls(
-      Part part, Placement.Subject subject, int day, Entry.Trip trip, int number) {
+  private Placement ofOwnCalls(Placement.Subject subject, int day, Entry.Trip trip, int number) {
     if (!hasOwnTimes()) {
       throw new BadInputException("a replacement needs two stops, each with a stop_id and a time");
     }
@@ -297,7 +279,7 @@ final class Placer {
     int floor = Integer.MIN_VALUE;
     for (int i = 0; i < calls.size(); i++) {
       Call call = calls.get(i);
-      berths[i] = network.berths.of(stop(part, call), trip.route(), number);
+      berths[i] = network.berths.of(stop(call), trip.route(), number);
       var departure = call.departure().basis() == Basis.EPOCH ? call.departure() : call.arrival();
       times[2 * i] = Math.max(floor, Forecast.checked(instantOf(call).seconds() - dayStart));
       floor = Math.max(times[2 * i], Forecast.checked(departure.seconds() - dayStart));
@@ -310,6 +292,6 @@ final class Placer {
         subject,
         day,
         new Run(trip, 0, times, doors, true, null),
-        new Course(part, berths, new Run[0]));
+        new Course( berths, new Run[0]));
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import meridian.graph.BadInputException;
@@ -60,9 +61,12 @@ public final class TimetableLoader {
     Map<Edition, List<List<Entry>>> contents = new LinkedHashMap<>();
     for (GtfsFeed feed : toLoad(feeds, replace, before)) {
       List<List<Entry>> pages = pages(feed.timetable().entries());
+      long id = new SecureRandom().nextLong(Long.MAX_VALUE / 2);
+      Optional<Edition> parent = replace ? predecessor(feed, feeds, before) : Optional.empty();
       contents.put(
           new Edition(
-              new SecureRandom().nextLong(Long.MAX_VALUE / 2),
+              id,
+              parent.map(Edition::lineage).orElse(id),
               feed.timetable().name(),
               feed.timetable().zone().getId(),
               pages.size(),
@@ -81,6 +85,17 @@ public final class TimetableLoader {
     before.served().stream()
         .filter(old -> served.stream().noneMatch(it -> it.name().equals(old.name())))
         .forEach(old -> progress.accept("Removed the timetable " + old.name()));
+  }
+
+  /** The edition of the same name, or else the one that goes, if just one goes and one comes. */
+  private static Optional<Edition> predecessor(GtfsFeed feed, List<GtfsFeed> all, Shelf shelf) {
+    List<String> names = all.stream().map(it -> it.timetable().name()).toList();
+    List<Edition> gone = shelf.served().stream().filter(it -> !names.contains(it.name())).toList();
+    boolean isRenamed = gone.size() == 1 && shelf.served().size() == all.size();
+    return shelf.served().stream()
+        .filter(it -> it.name().equals(feed.timetable().name()))
+        .findFirst()
+        .or(() -> isRenamed ? Optional.of(gone.getFirst()) : Optional.empty());
   }
 
   private static Shelf shelf(Space space) {

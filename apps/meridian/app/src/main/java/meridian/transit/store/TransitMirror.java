@@ -9,7 +9,7 @@ import blackboard.client.SpaceInfo;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +43,7 @@ public final class TransitMirror implements AutoCloseable {
   private Map<Edition, Timetable> timetables = Map.of();
   private volatile List<Edition> served = List.of();
   private volatile int reportCount;
-  private LiveBuilder builder = new LiveBuilder(new Network(List.of()));
+  private LiveBuilder builder = new LiveBuilder(new Network(Map.of()));
 
   public TransitMirror(Blackboard cluster, SpaceInfo spec) {
     space = TransitSpace.open(cluster, spec);
@@ -94,7 +94,7 @@ public final class TransitMirror implements AutoCloseable {
           "the timetables need a heap of %,d MiB; start the service with more, as with BLACKBOARD_JAVA_OPTS=-Xmx16g"
               .formatted((bytesOf(wanted) * 4) >> 20));
     }
-    Map<Edition, Timetable> next = new HashMap<>();
+    Map<Edition, Timetable> next = new LinkedHashMap<>();
     var reading = view.keep(new CompletableFuture<Boolean>());
     try {
       for (Edition edition : wanted) {
@@ -104,7 +104,9 @@ public final class TransitMirror implements AutoCloseable {
     } finally {
       reading.complete(true);
     }
-    builder = new LiveBuilder(new Network(wanted.stream().map(next::get).toList()));
+    Map<Long, Timetable> byLineage = new LinkedHashMap<>();
+    next.forEach((edition, timetable) -> byLineage.put(edition.lineage(), timetable));
+    builder = new LiveBuilder(new Network(byLineage));
     timetables = next;
     served = wanted;
   }

@@ -7,7 +7,7 @@ import java.util.OptionalInt;
  * What a real-time feed says of one trip on one day. It keeps the feed's own ids, so that it still
  * applies once its timetable is replaced. Text that is not given is empty.
  *
- * @param timetable the name of the timetable to look in first
+ * @param timetable its {@link Edition#lineage}
  * @param copy the id of the new trip, if this one is duplicated
  * @param day the service day, counted from 1970
  * @param start the planned first departure, in seconds of that day
@@ -15,7 +15,7 @@ import java.util.OptionalInt;
  * @param delay in seconds, up to the first call that has a report of its own
  */
 public record TripReport(
-    String timetable,
+    long timetable,
     Kind kind,
     String trip,
     String copy,
@@ -26,6 +26,11 @@ public record TripReport(
     long madeAt,
     OptionalInt delay,
     List<Call> calls) {
+
+  /** The same, once it is known which timetable it is for. */
+  public TripReport pinned(long lineage) {
+    return new TripReport(lineage, kind, trip, copy, route, direction, day, start, madeAt, delay, calls);
+  }
 
   /** How the trip stands to the timetable. */
   public enum Kind {
