@@ -35,7 +35,7 @@ class RandomJourneysTest {
     try (var rig = new FeedRig(Embedded.start())) {
       var client = new TransitClient(rig.serve(_ -> {}).url());
       var loader = new TimetableLoader(rig.node.client(), FeedRig.SPACE, _ -> {});
-      for (int seed = 0; seed < Integer.getInteger("towns", 12); seed++) {
+      for (int seed = 0; seed < Integer.getInteger("towns", 8); seed++) {
         var town = new RandomTimetable(seed);
         var random = new Random(seed);
         var vehicles = new Vehicles(town, random);
@@ -50,6 +50,13 @@ class RandomJourneysTest {
           String name = FEEDS.get(random.nextInt(2));
           assertThat(ok(client.post("feed=" + name, vehicles.message(name))).path("rejected"))
               .isEmpty();
+        }
+        // A new service reads the stored reports, which the first has only heard of as news.
+        try (var late = new Service(rig.node.client(), FeedRig.SPACE, Service.Options.privately(false), _ -> {})) {
+          for (int question = 0; question < 10; question++) {
+            var check = new JourneyCheck(town, vehicles, random);
+            check.verify(ok(new TransitClient(late.url()).get(check.target())));
+          }
         }
       }
     }

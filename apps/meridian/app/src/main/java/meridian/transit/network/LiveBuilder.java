@@ -1,6 +1,7 @@
 package meridian.transit.network;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,20 +12,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.graph.BadInputException;
-import meridian.rules.transit.Report;
+import meridian.rules.transit.Message;
+import meridian.rules.transit.News;
+import meridian.rules.transit.TripReport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each run's {@link Live} from the last one and the reports that differ. One thread uses it.
  */
 public final class LiveBuilder {
-  /** A bucket's rows as they were last seen, in order. Those that do not fit have no placement. */
-  private record Bucket(Object source, Report[] rows, @Nullable Placement[] placements) {}
+  private static final int REPORT_BYTES = 500;
+  private static final int CALL_BYTES = 200;
+
+  /** A report in force. One that does not fit the network has no placement. */
+  private record Held(long order, TripReport says, @Nullable Placement placement) {
+    long bytes() {
+      Run run = placement == null ? null : placement.run();
+      return REPORT_BYTES + (long) CALL_BYTES * says.calls().size() + (run == null ? 0 : 4L * run.times().length);
+    }
+  }
 
   private record Edit(List<Placement> gone, List<Placement> come) {}
 
   private final Network network;
-  private final Bucket[] buckets = new Bucket[Report.BUCKETS];
+
+  /** By feed and entity. */
+  private final Map<Integer, LongObjectHashMap<Held>> held = new HashMap<>();
+
   private final IntObjectHashMap<Edit> edits = new IntObjectHashMap<>();
 
   /** Those with a detour, or about an unplanned run. */
@@ -34,49 +48,76 @@ public final class LiveBuilder {
   private Live.Detours detours = new Live.Detours(List.of(), new Visits(List.of(), 0), Set.of());
   private boolean hasUnusualChanged;
   private int count;
+  private long bytes;
 
   public LiveBuilder(Network network) {
     this.network = network;
     schedules = network.schedules.toArray(Schedule[]::new);
-    Arrays.fill(buckets, new Bucket(this, new Report[0], new Placement[0]));
   }
 
-  /** Takes in a bucket's rows, in order. The same objects stand for what has not changed. */
-  public void see(int bucket, Iterable<Report> source) {
-    Bucket old = buckets[bucket];
-    if (old.source() == source) return;
-    List<Report> listed = new ArrayList<>(old.rows().length + 8);
-    source.forEach(listed::add);
-    Report[] rows = listed.toArray(Report[]::new);
-    @Nullable Placement[] placements = new Placement[rows.length];
-    int next = 0;
-    for (int i = 0; i < rows.length; i++) {
-      while (next < old.rows().length && isPassed(old.rows()[next], rows[i])) {
-        note(old.placements()[next++], false);
+  public LiveBuilder withoutReports() {
+    return new LiveBuilder(network);
+  }
+
+  /** One with the same reports, for other timetables. */
+  public LiveBuilder movedTo(Network other) {
+    var moved = new LiveBuilder(other);
+    held.forEach((feed, entities) -> {
+      for (var each : entities) moved.put(feed, each.key, each.value.order(), each.value.says());
+    });
+    return moved;
+  }
+
+  /** Roughly the heap that the reports take. */
+  public long bytes() {
+    return bytes;
+  }
+
+  public void put(int feed, long entity, long order, TripReport says) {
+    var now = new Held(order, says, placed(says, order));
+    drop(entitiesOf(feed).put(entity, now));
+    bytes += now.bytes();
+    note(now.placement(), true);
+  }
+
+  /** Does to its reports what the rules have done to theirs. */
+  public void apply(News.Event event) {
+    switch (event) {
+      case News.Posted(int feed, boolean isFull, long firstOrder, List<Message.Entity> entities) -> {
+        if (isFull) {
+          for (var old : entitiesOf(feed)) drop(old.value);
+          held.remove(feed);
+        }
+        long order = firstOrder;
+        for (Message.Entity entity : entities) {
+          if (entity.report().isPresent()) put(feed, entity.id(), order, entity.report().get());
+          else drop(entitiesOf(feed).remove(entity.id()));
+          order++;
+        }
       }
-      if (next < old.rows().length && isSame(old.rows()[next], rows[i])) {
-        placements[i] = old.placements()[next++];
-      } else {
-        placements[i] = placed(rows[i]);
-        note(placements[i], true);
+      case News.Expired(List<News.Ended> reports) -> {
+        for (News.Ended ended : reports) {
+          Held now = entitiesOf(ended.feed()).get(ended.entity());
+          if (now != null && now.order() == ended.order()) drop(entitiesOf(ended.feed()).remove(ended.entity()));
+        }
       }
     }
-    while (next < old.rows().length) note(old.placements()[next++], false);
-    buckets[bucket] = new Bucket(source, rows, placements);
   }
 
-  private static boolean isSame(Report old, Report now) {
-    return old == now || (old.order() == now.order() && old.equals(now));
+  private LongObjectHashMap<Held> entitiesOf(int feed) {
+    return held.computeIfAbsent(feed, _ -> new LongObjectHashMap<>());
   }
 
-  private static boolean isPassed(Report old, Report now) {
-    return !isSame(old, now) && old.row() <= now.row();
+  private void drop(@Nullable Held old) {
+    if (old == null) return;
+    bytes -= old.bytes();
+    note(old.placement(), false);
   }
 
-  private @Nullable Placement placed(Report report) {
-    Part part = network.partsByLineage.get(report.says().timetable());
+  private @Nullable Placement placed(TripReport says, long order) {
+    Part part = network.partsByLineage.get(says.timetable());
     try {
-      return part == null ? null : new Placer(network, part, report.says(), report.order()).place();
+      return part == null ? null : new Placer(network, part, says, order).place();
     } catch (BadInputException | DateTimeException _) {
       // It was made for a timetable that has been replaced, or by hand.
       return null;
@@ -95,7 +136,6 @@ public final class LiveBuilder {
     hasUnusualChanged |= comes ? unusual.add(placement) : unusual.remove(placement);
   }
 
-  /** Every bucket must have been seen as it is in this run, and at most once since the last. */
   public Live build(long run) {
     if (!edits.isEmpty()) schedules = schedules.clone();
     for (var edit : edits) {

@@ -138,7 +138,7 @@ final class Placer {
         subject,
         day,
         new Run(plan.trip(), start, times, doors, true, plan),
-        keepsCourse ? null : new Course( berths, new Run[0]));
+        keepsCourse ? null : new Course(part, berths, new Run[0]));
   }
 
   private static Entry.Trip unlisted(String id, String headsign, int route) {
@@ -292,6 +292,6 @@ final class Placer {
         subject,
         day,
         new Run(trip, 0, times, doors, true, null),
-        new Course( berths, new Run[0]));
+        new Course(part, berths, new Run[0]));
   }
 }

@@ -1,6 +1,7 @@
 package meridian.transit.network;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What runs along one course, under some reports. A day is worked out when it is first read. */
 public final class Schedule {
   private static final int KEPT_DAYS = 8;
+  private static final int FEW = 16;
 
   private record Day(int day, Convoy[] convoys) {}
 
@@ -47,11 +49,17 @@ public final class Schedule {
 
   /** The same with some of its reports gone, and others come. */
   Schedule changed(List<Placement> gone, List<Placement> come) {
-    List<Placement> now = new ArrayList<>(List.of(reports));
-    Set<Placement> leaving = Collections.newSetFromMap(new IdentityHashMap<>(gone.size()));
-    leaving.addAll(gone);
-    if (!gone.isEmpty()) now.removeIf(leaving::contains);
+    List<Placement> now = new ArrayList<>(reports.length + come.size());
+    now.addAll(Arrays.asList(reports));
     now.addAll(come);
+    if (gone.size() <= FEW) {
+      // This reads none of the reports, which lie all over the heap.
+      for (Placement old : gone) now.removeIf(it -> it == old);
+    } else {
+      Set<Placement> leaving = Collections.newSetFromMap(new IdentityHashMap<>(gone.size()));
+      leaving.addAll(gone);
+      now.removeIf(leaving::contains);
+    }
     Schedule planned = plan == null ? this : plan;
     if (now.isEmpty()) return planned;
     int first = earliest;

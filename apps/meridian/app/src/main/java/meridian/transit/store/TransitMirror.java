@@ -1,6 +1,5 @@
 package meridian.transit.store;
 
-import blackboard.api.View;
 import blackboard.client.Blackboard;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -18,9 +17,11 @@ import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.rules.transit.Edition;
 import meridian.rules.transit.Entry;
+import meridian.rules.transit.News;
 import meridian.rules.transit.Page;
 import meridian.rules.transit.Report;
 import meridian.rules.transit.Shelf;
+import meridian.rules.transit.Tally;
 import meridian.transit.Timetable;
 import meridian.transit.network.Live;
 import meridian.transit.network.LiveBuilder;
@@ -28,27 +29,30 @@ import meridian.transit.network.Network;
 
 /** Keeps a space's timetables and reports in memory, and gives each run in a searchable form. */
 public final class TransitMirror implements AutoCloseable {
-  private static final long[] BUCKETS = LongStream.range(0, Report.BUCKETS).toArray();
+  private static final long MOST_NEWS_BEHIND = 100_000;
 
   /** The road's cache takes two fifths of the heap. */
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() * 3 / 10;
 
-  /** What a page and a report take here, beside the mirror's own rows. */
+  /** What a page takes once it is part of a network. */
   private static final long PAGE_BYTES = 600 << 10;
 
-  private static final long REPORT_BYTES = 300;
 
   public final Space space;
   public final Mirror mirror;
   private Map<Edition, Timetable> timetables = Map.of();
   private volatile List<Edition> served = List.of();
-  private volatile int reportCount;
+  private volatile long reportBytes;
+
+  /** The first that the builder lacks, or negative until it has read the reports. */
+  private long nextNews = -1;
+
   private LiveBuilder builder = new LiveBuilder(new Network(Map.of()));
 
   public TransitMirror(Blackboard cluster, SpaceInfo spec) {
     space = TransitSpace.open(cluster, spec);
-    // Every search may need any report, so nothing is ever evicted.
-    mirror = space.mirror(Long.MAX_VALUE / 8, List.of(Shelf.class, Page.class, Report.class));
+    // Nothing stays in it but the shelf and the tally, so it needs no limit.
+    mirror = space.mirror(Long.MAX_VALUE / 8, List.of(Shelf.class, Page.class, Tally.class, News.class, Report.class));
     mirror.releaseViewsAfter(Duration.ofSeconds(1));
   }
 
@@ -56,28 +60,65 @@ public final class TransitMirror implements AutoCloseable {
   public Live newest() {
     while (true) {
       MirrorView view = mirror.latest();
-      view.prefetch(Report.class, BUCKETS);
       List<Edition> wanted =
           Objects.requireNonNullElse(view.get(Shelf.class, Shelf.KEY), Shelf.EMPTY).served();
-      if (wanted.equals(served)) return live(view);
-      switchTo(wanted, view);
+      long news = Objects.requireNonNullElse(view.get(Tally.class, Tally.KEY), Tally.NOTHING).news();
+      if (!wanted.equals(served)) {
+        keeping(view, () -> switchTo(wanted, view));
+      } else if (nextNews >= 0 && catchUp(view, news)) {
+        reportBytes = builder.bytes();
+        return builder.build(view.version());
+      } else {
+        keeping(view, () -> readReports(view, news));
+      }
     }
   }
 
-  private Live live(MirrorView view) {
-    // A read may fail, which must not leave the builder between two runs.
-    List<View<Report>> buckets = new ArrayList<>();
-    for (long bucket : BUCKETS) buckets.add(view.at(Report.class, bucket));
-    for (int bucket = 0; bucket < buckets.size(); bucket++)
-      builder.see(bucket, buckets.get(bucket));
-    Live live = builder.build(view.version());
-    reportCount = live.reportCount;
-    return live;
+  private static void keeping(MirrorView view, Runnable longRead) {
+    var reading = view.keep(new CompletableFuture<Boolean>());
+    try {
+      longRead.run();
+    } finally {
+      reading.complete(true);
+    }
+  }
+
+  /** False if some of the news is no longer kept. */
+  private boolean catchUp(MirrorView view, long end) {
+    if (end - nextNews > MOST_NEWS_BEHIND) return false;
+    long[] keys = LongStream.range(nextNews, end).toArray();
+    view.prefetch(News.class, keys);
+    try {
+      // All are fetched before any is applied, since the view may not last that long.
+      List<News> all = new ArrayList<>();
+      for (long key : keys) {
+        News news = view.get(News.class, key);
+        if (news == null) return false;
+        all.add(news);
+      }
+      all.forEach(news -> builder.apply(news.event()));
+      nextNews = end;
+      return true;
+    } finally {
+      view.evict(News.class, keys);
+    }
+  }
+
+  /** One bucket at a time, so that the mirror has hardly any to keep up to date. */
+  private void readReports(MirrorView view, long news) {
+    nextNews = -1;
+    builder = builder.withoutReports();
+    for (long bucket = 0; news > 0 && bucket < Report.BUCKETS; bucket++) {
+      Iterable<Report> reports = view.at(Report.class, bucket);
+      view.evict(Report.class, bucket);
+      reports.forEach(it -> builder.put(it.feed(), it.entity(), it.order(), it.says()));
+    }
+    nextNews = news;
   }
 
   /** Roughly the heap that it takes. */
   public long sizeBytes() {
-    return bytesOf(served) + mirror.sizeBytes() + REPORT_BYTES * reportCount;
+    return bytesOf(served) + reportBytes;
   }
 
   public boolean isFull() {
@@ -95,18 +136,13 @@ public final class TransitMirror implements AutoCloseable {
               .formatted((bytesOf(wanted) * 4) >> 20));
     }
     Map<Edition, Timetable> next = new LinkedHashMap<>();
-    var reading = view.keep(new CompletableFuture<Boolean>());
-    try {
-      for (Edition edition : wanted) {
-        Timetable known = timetables.get(edition);
-        next.put(edition, known != null ? known : read(edition, view));
-      }
-    } finally {
-      reading.complete(true);
+    for (Edition edition : wanted) {
+      Timetable known = timetables.get(edition);
+      next.put(edition, known != null ? known : read(edition, view));
     }
     Map<Long, Timetable> byLineage = new LinkedHashMap<>();
     next.forEach((edition, timetable) -> byLineage.put(edition.lineage(), timetable));
-    builder = new LiveBuilder(new Network(byLineage));
+    builder = builder.movedTo(new Network(byLineage));
     timetables = next;
     served = wanted;
   }

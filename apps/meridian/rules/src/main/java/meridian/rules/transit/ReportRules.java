@@ -6,6 +6,7 @@ import blackboard.api.Out;
 import blackboard.api.Rows;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,12 +17,15 @@ import java.util.TreeMap;
 
 /** Keeps the reports that are in force. All messages pass one key, which puts them in order. */
 public final class ReportRules {
-  private static final long INTAKE = 1;
+  private static final Duration NEWS_LIFE = Duration.ofSeconds(30);
   private static final long LEAST_SWEEP_MILLIS = 2000;
   private static final int SWEEPS_PER_TTL = 25;
 
-  /** How many feeds and entities there have been. */
-  public record Tally(int feeds, long entities) {}
+  /** Takes news to its key. */
+  public record Filing(News news) {}
+
+  /** Removes old news. */
+  public record Forgetting(long number) {}
 
   /** A real-time feed, with a bit for each bucket that may hold its reports. */
   public record Feed(long id, int number, long[] buckets) {}
@@ -36,37 +40,59 @@ public final class ReportRules {
   /** A bucket's one timer, for the first of its reports to end. It may be early. */
   public record Sweep(long bucket, long millis) {}
 
-  private ReportRules() {}
+  private final Bag<Long, Batch> batches;
+  private final Bag<Long, Sweep> sweeps;
+  private final Bag<Long, News.Expired> expiries;
+  private final Bag<Long, Filing> filings;
 
-  static void define(Rules rules, Keys<Long> keys) {
-    var tallies = rules.table(Tally.class, keys, _ -> INTAKE);
-    var feeds = rules.table(Feed.class, keys, _ -> INTAKE, Feed::id);
-    var reports = rules.table(Report.class, keys, Report::bucket, Report::row);
-    var batches = rules.bag(Batch.class, keys, Batch::bucket).inOrder();
-    var sweeps =
+  private ReportRules(Rules rules, Keys<Long> keys) {
+    batches = rules.bag(Batch.class, keys, Batch::bucket).inOrder();
+    sweeps =
         rules
             .bag(Sweep.class, keys, Sweep::bucket)
             .merge((one, other) -> one.millis() <= other.millis() ? one : other);
-
-    rules
-        .rule("split message", rules.bag(Message.class, keys, _ -> INTAKE))
-        .with(tallies.slot())
-        .with(feeds.rows())
-        .fire((message, tally, known, out) -> split(message, tally, known, batches, out));
-    rules
-        .rule("store reports", batches)
-        .with(reports.rows())
-        .fire((batch, rows, out) -> store(batch, rows, sweeps, out));
-    rules
-        .rule("expire reports", sweeps)
-        .at(sweep -> Instant.ofEpochMilli(sweep.millis()))
-        .with(reports.rows())
-        .fire((sweep, rows, out) -> expire(sweep, rows, sweeps, out));
+    expiries = rules.bag(News.Expired.class, keys, _ -> Tally.KEY);
+    filings = rules.bag(Filing.class, keys, filing -> filing.news().number());
   }
 
-  private static void split(
-      Message message, Slot<Tally> tally, Rows<Feed> feeds, Bag<Long, Batch> batches, Out out) {
-    Tally before = tally.orElse(new Tally(0, 0));
+  static void define(Rules rules, Keys<Long> keys) {
+    var own = new ReportRules(rules, keys);
+    var tallies = rules.table(Tally.class, keys, _ -> Tally.KEY);
+    var feeds = rules.table(Feed.class, keys, _ -> Tally.KEY, Feed::id);
+    var reports = rules.table(Report.class, keys, Report::bucket, Report::row);
+    var news = rules.table(News.class, keys, News::number);
+    var forgettings = rules.bag(Forgetting.class, keys, Forgetting::number);
+
+    rules
+        .rule("split message", rules.bag(Message.class, keys, _ -> Tally.KEY))
+        .with(tallies.slot())
+        .with(feeds.rows())
+        .fire(own::split);
+    rules.rule("store reports", own.batches).with(reports.rows()).fire(own::store);
+    rules
+        .rule("expire reports", own.sweeps)
+        .at(sweep -> Instant.ofEpochMilli(sweep.millis()))
+        .with(reports.rows())
+        .fire(own::expire);
+    rules.rule("number expiry", own.expiries).with(tallies.slot()).fire(own::announce);
+    rules
+        .rule("file news", own.filings)
+        .with(news.slot())
+        .fire((filing, slot, out) -> {
+          slot.set(filing.news());
+          out.emit(forgettings, new Forgetting(filing.news().number()));
+        });
+    rules.rule("forget news", forgettings).after(NEWS_LIFE).with(news.slot()).fire((_, slot, _) -> slot.remove());
+  }
+
+  private void announce(News.Event event, Slot<Tally> tally, Out out) {
+    Tally before = tally.orElse(Tally.NOTHING);
+    out.emit(filings, new Filing(new News(before.news(), event)));
+    tally.set(new Tally(before.feeds(), before.entities(), before.news() + 1));
+  }
+
+  private void split(Message message, Slot<Tally> tally, Rows<Feed> feeds, Out out) {
+    Tally before = tally.orElse(Tally.NOTHING);
     Feed feed = feeds.get(message.feed(), new Feed(message.feed(), before.feeds(), new long[0]));
     BitSet used = BitSet.valueOf(feed.buckets());
     Map<Integer, List<Numbered>> shares = new TreeMap<>();
@@ -85,7 +111,8 @@ public final class ReportRules {
             batches,
             new Batch(bucket, feed.number(), message.isFull(), endMillis(message, bucket), share)));
     feeds.put(new Feed(feed.id(), feed.number(), used.toLongArray()));
-    tally.set(new Tally(Math.max(before.feeds(), feed.number() + 1), order));
+    tally.set(new Tally(Math.max(before.feeds(), feed.number() + 1), order, before.news()));
+    announce(new News.Posted(feed.number(), message.isFull(), before.entities(), message.entities()), tally, out);
   }
 
   /** Ends are rounded up, so that a bucket is swept seldom, and each bucket at another moment. */
@@ -96,7 +123,7 @@ public final class ReportRules {
     return Math.ceilDiv(message.savedMillis() + ttlMillis - phase, step) * step + phase;
   }
 
-  private static void store(Batch batch, Rows<Report> rows, Bag<Long, Sweep> sweeps, Out out) {
+  private void store(Batch batch, Rows<Report> rows, Out out) {
     if (batch.isFull()) {
       List<Long> earlier = new ArrayList<>();
       rows.range(Report.firstRow(batch.feed()), Report.firstRow(batch.feed() + 1))
@@ -104,12 +131,12 @@ public final class ReportRules {
       earlier.forEach(rows::remove);
     }
     for (Numbered each : batch.entities()) {
-      long row = Report.row(batch.feed(), each.entity().id());
+      long entity = each.entity().id();
       Optional<TripReport> says = each.entity().report();
       if (says.isPresent()) {
-        rows.put(new Report(batch.bucket(), row, each.order(), batch.endMillis(), says.get()));
+        rows.put(new Report(batch.feed(), entity, each.order(), batch.endMillis(), says.get()));
       } else {
-        rows.remove(row);
+        rows.remove(Report.rowOf(batch.feed(), entity));
       }
     }
     if (!batch.entities().isEmpty()) {
@@ -117,17 +144,18 @@ public final class ReportRules {
     }
   }
 
-  private static void expire(Sweep sweep, Rows<Report> rows, Bag<Long, Sweep> sweeps, Out out) {
-    List<Long> ended = new ArrayList<>();
+  private void expire(Sweep sweep, Rows<Report> rows, Out out) {
+    List<News.Ended> ended = new ArrayList<>();
     long next = Long.MAX_VALUE;
     for (Report report : rows) {
       if (report.endMillis() <= sweep.millis()) {
-        ended.add(report.row());
+        ended.add(new News.Ended(report.feed(), report.entity(), report.order()));
       } else {
         next = Math.min(next, report.endMillis());
       }
     }
-    ended.forEach(rows::remove);
+    ended.forEach(it -> rows.remove(Report.rowOf(it.feed(), it.entity())));
+    if (!ended.isEmpty()) out.emit(expiries, new News.Expired(ended));
     if (next != Long.MAX_VALUE) {
       out.emit(sweeps, new Sweep(sweep.bucket(), next));
     }
