@@ -32,3 +32,25 @@ The official `gtfs-realtime-bindings` 0.0.8 was generated by protobuf 3.16. On t
 ## What the random test found
 
 Its scan keeps every arrival and ranks transfer rules by itself. It found one fault in the first version: a rider could walk from the point of a station itself, and so beat a walk from any of its platforms.
+
+## What a second tester found
+
+The first version stored the name of a report's feed, and sought its timetable anew at each reading. So a bus's cancellation could hit a train with the same id, and a report stopped applying once a later load made its id ambiguous. A report is now tied, when it is posted, to the lineage of the one timetable that it fits. A name would not do, since feeds' files often have a date in theirs.
+
+An added trip without `start_date` also had no day in its identity, so tomorrow's displaced today's.
+
+## Following the reports
+
+The first version mirrored the `Report` rows, a thousand to a key, and compared each changed key with its last state. I had assumed that a mirror patches only the row that changes. It decodes, and encodes again, every row at the key. At 40,000 delays a second on a million trips, a delay took 66 s to show; at 15,000 it took 5.7 s, and half of the service's CPU went to that decoding and its garbage. The trial had not met this, because its keys had 15 rows.
+
+| Option | Verdict |
+|---|---|
+| A key for every few reports | A mirror does not say which keys have changed, so it needs a tree of stamps above them, and a full dataset touches every key. |
+| Only the messages, as a log | Nothing compacts it: ten minutes at that rate are 24 million entities. |
+| **The rows, and a log of the last 30 s** | A service reads the rows once, and then fetches each message once. The log costs the nodes a second copy of each message. |
+
+## Walks
+
+A profile for walking is not built yet, so the search knows only an interface that gives metres between positions, and the first thing behind it walks the car's roads in both directions. Lengths are whole centimetres, because the backward search must see exactly the walks that the forward one saw.
+
+An area is drawn as circles around the stops that are reached. Following the streets there would be a search without bound, for a day's reach on a country. The test that holds areas against journeys found that they disagreed on how far one may walk without any ride.
