@@ -95,7 +95,10 @@ class MapPageTest {
     Browser.assumeInstalled();
     Path examples = Cluster.HOME.resolve("examples");
     try (var service = new MapService("map-page", examples.resolve("town.osm"));
-        var page = new Browser(service.url + "/?from=7.001,45.004&to=7.2,45.07&by=transit&reach=20,40,60&leave=2027-03-01T00:00")) {
+        var page =
+            new Browser(
+                service.url
+                    + "/?from=7.001,45.004&to=7.2,45.07&by=transit&reach=20,40,60&leave=2027-03-01T00:00")) {
       page.awaitText("#problem", "no timetable is loaded");
       service.loadTimetable(examples.resolve("town-gtfs"));
       // The field is in the browser's own time zone.
@@ -109,7 +112,8 @@ class MapPageTest {
       page.awaitText("#directions", "Take R to City");
       page.awaitText("#shades", "60 min");
       String message = Arrays.toString(Files.readAllBytes(examples.resolve("town-late-bus.pb")));
-      page.run("fetch('/v1/gtfs-rt', {method: 'POST', body: new Int8Array(%s)})".formatted(message));
+      page.run(
+          "fetch('/v1/gtfs-rt', {method: 'POST', body: new Int8Array(%s)})".formatted(message));
       page.awaitText("#answer", "to 09:00");
       assertThat(page.text("#change")).contains("to 08:30");
     }

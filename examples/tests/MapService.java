@@ -38,6 +38,9 @@ final class MapService implements AutoCloseable {
   public void close() {
     process.destroyForcibly();
     Cluster.shared().client.drop(space);
-    Cluster.shared().client.find(space + "-transit").ifPresent(it -> Cluster.shared().client.drop(it.name()));
+    Cluster.shared()
+        .client
+        .find(space + "-transit")
+        .ifPresent(it -> Cluster.shared().client.drop(it.name()));
   }
 }

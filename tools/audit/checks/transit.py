@@ -29,7 +29,9 @@ def check(record: Record) -> list[Verdict]:
         verdict.require(run >= least, f"{reply['path']} is from run {run}; {least} was saved")
         window = range(reply["leaves"], reply["leaves"] + WITHIN_SECONDS)
         right = [
-            timetable.scan(hops(bisect_right(runs, run), it), *reply["ends"], window, CHANGE_SECONDS)
+            timetable.scan(
+                hops(bisect_right(runs, run), it), *reply["ends"], window, CHANGE_SECONDS
+            )
             for it in possible_shifts(reply, record["transit.release"])
         ]
         got = [[it["changes"], timetable.second_of(it["arrival"])] for it in journeys]
@@ -45,5 +47,7 @@ def check(record: Record) -> list[Verdict]:
 
 def possible_shifts(reply: dict, releases: list[dict]) -> set[int]:
     ended = [it["shift"] for it in releases if it["end"] < reply["begin"]]
-    during = [it["shift"] for it in releases if it["begin"] < reply["end"] and it["end"] >= reply["begin"]]
+    during = [
+        it["shift"] for it in releases if it["begin"] < reply["end"] and it["end"] >= reply["begin"]
+    ]
     return set(SHIFTS) if reply["stale"] else {*ended[-1:], *during}

@@ -35,7 +35,14 @@ class Transit:
 
     def release(self) -> None:
         begin, shift = now(), next(self.shifts)
-        words = commands.HOME / "meridian", "load", "--cluster", self.options.cluster, "--space", "audit-town"
+        words = (
+            commands.HOME / "meridian",
+            "load",
+            "--cluster",
+            self.options.cluster,
+            "--space",
+            "audit-town",
+        )
         words += "--gtfs", self.options.record / f"city-{shift}.zip"
         attempts = replace_map(lambda: words)
         self.recorder.add("transit.release", begin=begin, end=now(), shift=shift, attempts=attempts)

@@ -106,9 +106,11 @@ public final class DemoCommand implements Callable<Integer> {
                 CHECKS,
                 false);
         var meter = new Meter(services, Optional.empty(), space);
-        BenchReport report = new Bench(Subject.of(graph, workload), services, plan, meter, progress)
-            .run(Optional.of(cluster));
-        return new Outcome(report, JourneyDemo.run(connected, space, services.getFirst(), progress));
+        BenchReport report =
+            new Bench(Subject.of(graph, workload), services, plan, meter, progress)
+                .run(Optional.of(cluster));
+        return new Outcome(
+            report, JourneyDemo.run(connected, space, services.getFirst(), progress));
       }
     }
   }

@@ -19,13 +19,18 @@ record JourneyDemo(String before, String after) {
   private static final String JOURNEY =
       "/v1/journeys?from_stop=church&to_stop=city&depart_at=2027-03-01T06:55:00Z";
 
-  static JourneyDemo run(Blackboard cluster, String space, ServiceClient service, Consumer<String> progress)
+  static JourneyDemo run(
+      Blackboard cluster, String space, ServiceClient service, Consumer<String> progress)
       throws IOException {
     Path examples = Path.of(System.getProperty("blackboard.home"), "examples");
     new TimetableLoader(cluster, space, progress)
-        .load(List.of(GtfsFeed.read("town", examples.resolve("town-gtfs"))), false, Deployment.withPartitions(1));
+        .load(
+            List.of(GtfsFeed.read("town", examples.resolve("town-gtfs"))),
+            false,
+            Deployment.withPartitions(1));
     String before = describe(service.get(JOURNEY));
-    service.post("/v1/gtfs-rt?feed=buses", Files.readAllBytes(examples.resolve("town-late-bus.pb")));
+    service.post(
+        "/v1/gtfs-rt?feed=buses", Files.readAllBytes(examples.resolve("town-late-bus.pb")));
     return new JourneyDemo(before, describe(service.get(JOURNEY)));
   }
 
@@ -35,7 +40,8 @@ record JourneyDemo(String before, String after) {
         .valueStream()
         .map(leg ->
             "%s %s to %s"
-                .formatted(leg.path("trip").asString(), clock(leg, "departure"), clock(leg, "arrival")))
+                .formatted(
+                    leg.path("trip").asString(), clock(leg, "departure"), clock(leg, "arrival")))
         .collect(Collectors.joining(", "));
   }
 

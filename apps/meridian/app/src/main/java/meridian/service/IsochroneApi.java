@@ -92,11 +92,13 @@ final class IsochroneApi {
     var json = new JsonBytes(64 << 10);
     json.raw("{\"type\":\"FeatureCollection\",\"run\":").number(view.version());
     RouteReply.end(json, side, place, snap);
-    return finish(json, areas.resolutionMetres(), seconds, limit -> areas.within(limit * MILLIS_PER_SECOND));
+    return finish(
+        json, areas.resolutionMetres(), seconds, limit -> areas.within(limit * MILLIS_PER_SECOND));
   }
 
   /** Ends a reply with the area within each limit. */
-  static Response finish(JsonBytes json, double resolution, List<Long> seconds, LongFunction<MultiPolygon> areas) {
+  static Response finish(
+      JsonBytes json, double resolution, List<Long> seconds, LongFunction<MultiPolygon> areas) {
     json.raw(",\"resolution\":").number((long) resolution).raw(",\"features\":[");
     for (int i = 0; i < seconds.size(); i++) {
       json.beforeItem(i).raw("{\"type\":\"Feature\",\"properties\":{\"seconds\":");

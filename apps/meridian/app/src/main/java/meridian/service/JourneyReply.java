@@ -78,9 +78,18 @@ final class JourneyReply {
               .mapToObj(berth -> stops.position(around.live().network.berths.stop(berth)))
               .toList();
       case Journey.Way way when way.mode() == Access.Mode.DRIVE ->
-          Stream.of(List.of(from), drives.orElseThrow().path(to), List.of(to)).flatMap(List::stream).toList();
+          Stream.of(List.of(from), drives.orElseThrow().path(to), List.of(to))
+              .flatMap(List::stream)
+              .toList();
       case Journey.Way way ->
-          around.footways().path(from, to, Math.min(MOST_DRAWN_METRES, Footways.metresIn((int) (way.arrival() - way.departure()))));
+          around
+              .footways()
+              .path(
+                  from,
+                  to,
+                  Math.min(
+                      MOST_DRAWN_METRES,
+                      Footways.metresIn((int) (way.arrival() - way.departure()))));
     };
   }
 
@@ -114,6 +123,7 @@ final class JourneyReply {
 
   private String time(long second, Spot where) {
     return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-        Instant.ofEpochSecond(second).atZone(where.isStop() ? stops.zone(where.stop()) : stops.zoneAt(where.position())));
+        Instant.ofEpochSecond(second)
+            .atZone(where.isStop() ? stops.zone(where.stop()) : stops.zoneAt(where.position())));
   }
 }

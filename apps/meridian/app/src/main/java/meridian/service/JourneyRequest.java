@@ -32,7 +32,8 @@ final class JourneyRequest {
     to = Rider.Where.of(call, false).orElseThrow(() -> Rider.Where.missing(false));
     rider = Rider.of(call);
     seconds =
-        (int) call.number("within_s", 1, 7 * ServiceDays.DAY_SECONDS).orElse(ServiceDays.DAY_SECONDS);
+        (int)
+            call.number("within_s", 1, 7 * ServiceDays.DAY_SECONDS).orElse(ServiceDays.DAY_SECONDS);
     driveMetres = (int) call.number("drive_m", 0, MOST_DRIVE_METRES).orElse(0);
     geometry = call.flag("geometry");
     if (drives() && from.position().isEmpty()) {
@@ -50,15 +51,19 @@ final class JourneyRequest {
     End finish = rider.end(to, around);
     Optional<Planner.Direct> direct = planner.direct(start, finish, rider.walkAloneMetres());
     Optional<Drives> drives = drives() ? Optional.of(drivesFrom(start, around)) : Optional.empty();
-    drives.ifPresent(it -> it.offerTo(start, driveMetres, rider.changeSeconds(), around.live().network.stops));
+    drives.ifPresent(
+        it -> it.offerTo(start, driveMetres, rider.changeSeconds(), around.live().network.stops));
     List<Journey> journeys =
-        planner.journeys(start, finish, direct, rider.when().isDeparture(), rider.when().second(), seconds);
-    return new JourneyReply(around, drives, geometry).response(journeys, start.spot(), finish.spot());
+        planner.journeys(
+            start, finish, direct, rider.when().isDeparture(), rider.when().second(), seconds);
+    return new JourneyReply(around, drives, geometry)
+        .response(journeys, start.spot(), finish.spot());
   }
 
   private static Drives drivesFrom(End start, Surroundings around) {
     Position at = start.spot().position();
     var place = new Place.Position(at.longitude(), at.latitude());
-    return new Drives(around.map(), place.snap(around.map(), Snap.End.START, Place.USUAL_RADIUS_METRES));
+    return new Drives(
+        around.map(), place.snap(around.map(), Snap.End.START, Place.USUAL_RADIUS_METRES));
   }
 }

@@ -22,7 +22,8 @@ final class MapPage {
 
   static void addTo(Routes routes, SpaceLink link) {
     serve(routes, "/", "map.html");
-    for (String file : List.of("map.css", "map.js", "closures.js", "directions.js", "journeys.js", "service.js")) {
+    for (String file :
+        List.of("map.css", "map.js", "closures.js", "directions.js", "journeys.js", "service.js")) {
       serve(routes, "/" + file, file);
     }
     routes.get(

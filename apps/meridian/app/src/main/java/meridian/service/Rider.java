@@ -14,12 +14,22 @@ import meridian.transit.search.Planner;
 import meridian.transit.search.Terms;
 
 /** What a request for journeys or for their reach says of its rider. */
-record Rider(TravelTime when, int changeSeconds, int walkMetres, int accessMetres, int mostChanges) {
+record Rider(
+    TravelTime when, int changeSeconds, int walkMetres, int accessMetres, int mostChanges) {
   /** Those that only a rider gives. */
   static final List<String> PARAMETERS =
-      List.of("from_stop", "to_stop", "depart_at", "arrive_by", "change_s", "walk_m", "access_m", "max_changes");
+      List.of(
+          "from_stop",
+          "to_stop",
+          "depart_at",
+          "arrive_by",
+          "change_s",
+          "walk_m",
+          "access_m",
+          "max_changes");
 
-  static final RouteInput INPUT = Service.AT_A_RUN.and("from", "to").and(PARAMETERS.toArray(String[]::new));
+  static final RouteInput INPUT =
+      Service.AT_A_RUN.and("from", "to").and(PARAMETERS.toArray(String[]::new));
 
   private static final int USUAL_CHANGE_SECONDS = 60;
   private static final int USUAL_WALK_METRES = 400;
@@ -36,8 +46,11 @@ record Rider(TravelTime when, int changeSeconds, int walkMetres, int accessMetre
       Optional<String> stop = call.query(side + "_stop");
       Optional<String> place = call.query(side);
       if (place.isEmpty()) return stop.map(id -> new Where(isStart, Optional.empty(), id));
-      if (stop.isEmpty() && place.get().contains(",") && Place.parse(place.get()) instanceof Place.Position at) {
-        return Optional.of(new Where(isStart, Optional.of(new Position(at.longitude(), at.latitude())), ""));
+      if (stop.isEmpty()
+          && place.get().contains(",")
+          && Place.parse(place.get()) instanceof Place.Position at) {
+        return Optional.of(
+            new Where(isStart, Optional.of(new Position(at.longitude(), at.latitude())), ""));
       }
       throw missing(isStart);
     }
@@ -79,7 +92,8 @@ record Rider(TravelTime when, int changeSeconds, int walkMetres, int accessMetre
         network
             .stops
             .find(where.stop())
-            .orElseThrow(() -> new HttpError(404, "unknown_stop", "unknown stop " + Numbers.shown(where.stop())));
+            .orElseThrow(() ->
+                new HttpError(404, "unknown_stop", "unknown stop " + Numbers.shown(where.stop())));
     return End.atStop(stop, where.isStart(), network, terms(around));
   }
 }

@@ -11,7 +11,9 @@ import meridian.transit.network.Live;
 import meridian.transit.street.StreetWalks;
 import meridian.transit.street.Tiles;
 
-/** What a rider moves through: one run of the timetables, and one of the roads, if there are any. */
+/**
+ * What a rider moves through: one run of the timetables, and one of the roads, if there are any.
+ */
 record Surroundings(Live live, Footways footways, Optional<MirrorView> roads) {
   static Surroundings withoutMap(Live live) {
     return new Surroundings(live, Footways.STRAIGHT, Optional.empty());

@@ -99,7 +99,8 @@ final class TransitApi implements AutoCloseable {
               needsTraffic && !wanted.stale()
                   ? call.whileConnected(roads.mirror().fresh(wanted.patience()))
                   : CompletableFuture.completedFuture(true);
-          if (isLarge) ready = ready.thenCompose(_ -> call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE));
+          if (isLarge)
+            ready = ready.thenCompose(_ -> call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE));
           return ready
               .thenCompose(_ -> link.at(call, wanted))
               .thenComposeAsync(served -> search(call, served.live(), body), searches);
@@ -132,9 +133,7 @@ final class TransitApi implements AutoCloseable {
                     Math.min(LongJobs.JOB_BYTES, BODY_COPIES * call.body().length),
                     LongJobs.PATIENCE)
                 .thenApplyAsync(
-                    _ ->
-                        RealtimeMessage.parse(
-                            call.body(), roads.clock.epochMillis() / 1000),
+                    _ -> RealtimeMessage.parse(call.body(), roads.clock.epochMillis() / 1000),
                     writes)
                 .thenCompose(message -> post(call, message, feed, ttl, true)));
   }
@@ -149,11 +148,14 @@ final class TransitApi implements AutoCloseable {
               List<Part> parts = partsFor(call, feed, served.live());
               if (stale && parts.isEmpty()) return post(call, message, feed, ttl, false);
               if (parts.isEmpty()) {
-                throw new HttpError(404, "unknown_timetable", "unknown timetable " + Numbers.shown(call.query("timetable").orElse("")));
+                throw new HttpError(
+                    404,
+                    "unknown_timetable",
+                    "unknown timetable " + Numbers.shown(call.query("timetable").orElse("")));
               }
               Checked checked = check(message, served.live(), parts);
               if (stale && !checked.allFit()) return post(call, message, feed, ttl, false);
-              
+
               if (!checked.entities().isEmpty() && served.source().isFull()) {
                 throw RefusalFields.noRoom(
                     "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl");
@@ -174,7 +176,8 @@ final class TransitApi implements AutoCloseable {
   /** The timetables in which to look for a message's ids. */
   private static List<Part> partsFor(HttpCall call, String feed, Live live) {
     Optional<String> given = call.query("timetable");
-    List<Part> named = live.network.parts.stream().filter(it -> it.name().equals(given.orElse(feed))).toList();
+    List<Part> named =
+        live.network.parts.stream().filter(it -> it.name().equals(given.orElse(feed))).toList();
     return named.isEmpty() && given.isEmpty() ? live.network.parts : named;
   }
 
@@ -192,8 +195,7 @@ final class TransitApi implements AutoCloseable {
       }
       // Some producers give all of a dataset's entities one id.
       int use = message.isFull() ? uses.merge(update.entity(), 1, Integer::sum) : 1;
-      entities.add(
-          new Message.Entity(TransitSpace.hash(use + " " + update.entity()), report));
+      entities.add(new Message.Entity(TransitSpace.hash(use + " " + update.entity()), report));
     }
     return new Checked(entities, rejected, rejected.size() == message.unreadable().size());
   }

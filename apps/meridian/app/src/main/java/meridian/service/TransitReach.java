@@ -26,7 +26,8 @@ final class TransitReach {
   TransitReach(HttpCall call) {
     Optional<Rider.Where> from = Rider.Where.of(call, true);
     Optional<Rider.Where> to = Rider.Where.of(call, false);
-    if (from.isPresent() == to.isPresent() || call.query(to.isEmpty() ? "arrive_by" : "depart_at").isPresent()) {
+    if (from.isPresent() == to.isPresent()
+        || call.query(to.isEmpty() ? "arrive_by" : "depart_at").isPresent()) {
       throw HttpError.badRequest(
           "give either from or from_stop, with depart_at, or else to or to_stop, with arrive_by");
     }
@@ -38,20 +39,29 @@ final class TransitReach {
   Response answer(Surroundings around) {
     End end = rider.end(where, around);
     Map<Integer, Integer> reached =
-        rider.planner(around).reach(end, where.isStart(), rider.when().second(), limits.getFirst().intValue());
+        rider
+            .planner(around)
+            .reach(end, where.isStart(), rider.when().second(), limits.getFirst().intValue());
     int alone = end.spot().isStop() ? rider.accessMetres() : rider.walkAloneMetres();
     List<Landing> landings = new ArrayList<>(List.of(new Landing(end.spot().position(), 0, alone)));
-    reached.forEach((stop, seconds) -> landings.add(new Landing(around.live().network.stops.position(stop), seconds, rider.accessMetres())));
+    reached.forEach((stop, seconds) ->
+        landings.add(
+            new Landing(
+                around.live().network.stops.position(stop), seconds, rider.accessMetres())));
     var grid = new Discs(located(end.spot().position()), discs(landings, limits.getFirst()));
     var json = new JsonBytes(64 << 10);
     json.raw("{\"type\":\"FeatureCollection\",\"run\":").number(around.live().run);
-    return IsochroneApi.finish(json, grid.resolutionMetres(), limits, limit -> grid.coveredBy(discs(landings, limit)));
+    return IsochroneApi.finish(
+        json, grid.resolutionMetres(), limits, limit -> grid.coveredBy(discs(landings, limit)));
   }
 
   private List<Discs.Disc> discs(List<Landing> landings, long limit) {
     return landings.stream()
         .filter(it -> it.seconds() <= limit)
-        .map(it -> new Discs.Disc(located(it.position()), Math.min(it.mostMetres(), Footways.metresIn((int) limit - it.seconds()))))
+        .map(it ->
+            new Discs.Disc(
+                located(it.position()),
+                Math.min(it.mostMetres(), Footways.metresIn((int) limit - it.seconds()))))
         .toList();
   }
 

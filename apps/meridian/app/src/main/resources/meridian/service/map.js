@@ -375,7 +375,11 @@ function setEnds(ends, words) {
 
 function saveAddress() {
   const [from, to] = state.ends;
-  const query = Object.entries({ from, to, ...Object.fromEntries(CHOICES.map((id) => [id, element(id).value])) })
+  const query = Object.entries({
+    from,
+    to,
+    ...Object.fromEntries(CHOICES.map((id) => [id, element(id).value])),
+  })
     .filter(([, value]) => value)
     .map(([name, value]) => `${name}=${value}`);
   history.replaceState(null, "", `?${query.join("&")}${location.hash}`);

@@ -123,7 +123,11 @@ class EveryRouteTest {
                 Case.of("GET /v1/isochrone", 200, "?from=3&seconds=86400", ""),
                 Case.of("GET /v1/journeys", 200, "?from_stop=A&to_stop=D", ""),
                 Case.of("GET /v1/journeys", 404, "?from_stop=A&to_stop=" + "x".repeat(120_000), ""),
-                Case.of("GET /v1/journeys", 200, "?from=0,0&to=0.02,0.02&access_m=5000&drive_m=20000&geometry=true", ""),
+                Case.of(
+                    "GET /v1/journeys",
+                    200,
+                    "?from=0,0&to=0.02,0.02&access_m=5000&drive_m=20000&geometry=true",
+                    ""),
                 Case.of("GET /v1/isochrone", 200, "?mode=transit&from_stop=A&seconds=86400", ""),
                 Case.of("POST /v1/gtfs-rt", 200, "", tripUpdates(16_000)),
                 Case.of("POST /v1/gtfs-rt", 413, "", tripUpdates(17_000)),

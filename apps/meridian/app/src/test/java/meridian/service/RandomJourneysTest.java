@@ -52,7 +52,9 @@ class RandomJourneysTest {
               .isEmpty();
         }
         // A new service reads the stored reports, which the first has only heard of as news.
-        try (var late = new Service(rig.node.client(), FeedRig.SPACE, Service.Options.privately(false), _ -> {})) {
+        try (var late =
+            new Service(
+                rig.node.client(), FeedRig.SPACE, Service.Options.privately(false), _ -> {})) {
           for (int question = 0; question < 10; question++) {
             var check = new JourneyCheck(town, vehicles, random);
             check.verify(ok(new TransitClient(late.url()).get(check.target())));

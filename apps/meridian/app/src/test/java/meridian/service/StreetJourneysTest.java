@@ -45,7 +45,10 @@ class StreetJourneysTest {
             .replace("stops.txt", "52.04,13", "0,0.2")
             .replace("stops.txt", "52.05,13", "0,0.3");
     new TimetableLoader(rig.node.client(), FeedRig.SPACE, _ -> {})
-        .load(List.of(GtfsFeed.read("town", feed.zip(folder.resolve("feed.zip")))), false, Deployment.withPartitions(1));
+        .load(
+            List.of(GtfsFeed.read("town", feed.zip(folder.resolve("feed.zip")))),
+            false,
+            Deployment.withPartitions(1));
     client = new TransitClient(rig.serve(_ -> {}).url());
   }
 
@@ -106,9 +109,17 @@ class StreetJourneysTest {
       double[] to = {i == 0 ? 0 : random.nextInt(25), i == 0 ? 0 : random.nextDouble(24)};
       double blocks = Math.abs(from[0] - to[0]) + Math.abs(from[1] - to[1]);
       String ends = "%s=%.6f,%.6f&%s=%.6f,%.6f&access_m=3000";
-      JsonNode there = journeys(ends.formatted("from", from[0] / 1000, from[1] / 1000, "to", to[0] / 1000, to[1] / 1000));
-      JsonNode back = journeys(ends.formatted("to", from[0] / 1000, from[1] / 1000, "from", to[0] / 1000, to[1] / 1000));
-      assertThat(seconds(there.get(0))).isCloseTo(blocks * BLOCK_METRES / 1.2, within(3.0)).isEqualTo(seconds(back.get(0)));
+      JsonNode there =
+          journeys(
+              ends.formatted(
+                  "from", from[0] / 1000, from[1] / 1000, "to", to[0] / 1000, to[1] / 1000));
+      JsonNode back =
+          journeys(
+              ends.formatted(
+                  "to", from[0] / 1000, from[1] / 1000, "from", to[0] / 1000, to[1] / 1000));
+      assertThat(seconds(there.get(0)))
+          .isCloseTo(blocks * BLOCK_METRES / 1.2, within(3.0))
+          .isEqualTo(seconds(back.get(0)));
     }
     JsonNode overTheRiver = journeys("from=0.024,0.001&to_stop=B&access_m=2500&max_changes=0");
     assertThat(seconds(overTheRiver.get(0))).isCloseTo(21 * BLOCK_METRES / 1.2, within(3.0));
@@ -124,7 +135,8 @@ class StreetJourneysTest {
     long millis = rig.ok("GET /v1/route?from=0.024,0.005&to=0.026,0", "").path("time").asLong();
     assertThat(seconds(legs.get(0))).isEqualTo(Math.ceil((double) millis / 1000) + 60);
 
-    long run = rig.ok("POST /v1/traffic", "25,90000,2000000 90010,90000,2000000").at("/runs/1").asLong();
+    long run =
+        rig.ok("POST /v1/traffic", "25,90000,2000000 90010,90000,2000000").at("/runs/1").asLong();
     JsonNode jammed = ok(client.get("/v1/journeys?" + trip + WHEN));
     assertThat(jammed.path("journeys")).isEmpty();
     assertThat(jammed.path("road_run").asLong()).isGreaterThanOrEqualTo(run);
@@ -139,29 +151,43 @@ class StreetJourneysTest {
           forward
               ? "from=0.001,0.001&depart_at=2026-06-01T05:55:00Z"
               : "to=0.3,0.001&arrive_by=2026-06-01T06:32:00Z";
-      JsonNode area = ok(client.get("/v1/isochrone?mode=transit&seconds=2300&" + terms)).at("/features/0/geometry/coordinates");
+      JsonNode area =
+          ok(client.get("/v1/isochrone?mode=transit&seconds=2300&" + terms))
+              .at("/features/0/geometry/coordinates");
       assertThat(area).hasSize(forward ? 2 : 3);
       int inside = 0;
       for (int i = 0; i < 150; i++) {
         double east = List.of(0.026, forward ? 0.3 : 0).get(i % 2) + random.nextDouble(-0.01, 0.01);
         var point = new Coordinate(east, random.nextDouble(-0.01, 0.01));
-        String target = "/v1/journeys?%s&%s=%.6f,%.6f".formatted(terms, forward ? "to" : "from", point.x, point.y);
+        String target =
+            "/v1/journeys?%s&%s=%.6f,%.6f"
+                .formatted(terms, forward ? "to" : "from", point.x, point.y);
         // The grid's squares are 66 metres wide.
         if (contains(area, point)) {
           inside++;
-          assertThat(ok(client.get(target + "&within_s=2400&access_m=1100")).path("journeys")).as(target).isNotEmpty();
+          assertThat(ok(client.get(target + "&within_s=2400&access_m=1100")).path("journeys"))
+              .as(target)
+              .isNotEmpty();
         } else {
-          assertThat(ok(client.get(target + "&within_s=2200&access_m=900")).path("journeys")).as(target).isEmpty();
+          assertThat(ok(client.get(target + "&within_s=2200&access_m=900")).path("journeys"))
+              .as(target)
+              .isEmpty();
         }
       }
       assertThat(inside).isBetween(15, 135);
     }
-    assertThat(client.get("/v1/isochrone?from=0,0&seconds=60&walk_m=5").body()).contains("mode=car");
+    assertThat(client.get("/v1/isochrone?from=0,0&seconds=60&walk_m=5").body())
+        .contains("mode=car");
   }
 
   private static boolean contains(JsonNode polygons, Coordinate point) {
-    return polygons.valueStream()
-        .map(rings -> rings.get(0).valueStream().map(it -> new Coordinate(it.get(0).asDouble(), it.get(1).asDouble())))
+    return polygons
+        .valueStream()
+        .map(rings ->
+            rings
+                .get(0)
+                .valueStream()
+                .map(it -> new Coordinate(it.get(0).asDouble(), it.get(1).asDouble())))
         .anyMatch(ring -> PointLocation.isInRing(point, ring.toArray(Coordinate[]::new)));
   }
 }

@@ -286,11 +286,18 @@ class TransitTest {
     String trip = "/v1/journeys?from_stop=town:A&to_stop=town:D&walk_m=0" + MORNING;
     load("town", FeedText.small(), false);
     ok(client.post("feed=f", busLate(5)));
-    load("twin", FeedText.small().replace("stops.txt", ",13", ",14").replace("trips.txt", "train", "tram").replace("stop_times.txt", "train", "tram"), false);
+    load(
+        "twin",
+        FeedText.small()
+            .replace("stops.txt", ",13", ",14")
+            .replace("trips.txt", "train", "tram")
+            .replace("stop_times.txt", "train", "tram"),
+        false);
     assertThat(journeys(trip)).containsExactly("bus 08:00-08:55");
     assertThat(journeys(trip.replace("town:", "twin:"))).first().isEqualTo("bus 08:00-08:50");
     for (String query : List.of("feed=g&timetable=twin", "feed=twin")) {
-      assertThat(ok(client.post(query, update("train", it -> it.setDelay(60)))).path("rejected")).hasSize(1);
+      assertThat(ok(client.post(query, update("train", it -> it.setDelay(60)))).path("rejected"))
+          .hasSize(1);
     }
   }
 
@@ -299,14 +306,34 @@ class TransitTest {
     load("town", FeedText.small(), false);
     for (int day = 0; day < 2; day++) {
       long leaves = at("07:40") + day * 86_400L;
-      ok(client.post("feed=" + day, update("extra", it -> {
-        it.getTripBuilder().setScheduleRelationship(TripDescriptor.ScheduleRelationship.ADDED);
-        it.addStopTimeUpdateBuilder().setStopId("A").getDepartureBuilder().setTime(leaves);
-        it.addStopTimeUpdateBuilder().setStopId("D").getArrivalBuilder().setTime(leaves + 600);
-      })));
+      ok(
+          client.post(
+              "feed=" + day,
+              update(
+                  "extra",
+                  it -> {
+                    it.getTripBuilder()
+                        .setScheduleRelationship(TripDescriptor.ScheduleRelationship.ADDED);
+                    it.addStopTimeUpdateBuilder()
+                        .setStopId("A")
+                        .getDepartureBuilder()
+                        .setTime(leaves);
+                    it.addStopTimeUpdateBuilder()
+                        .setStopId("D")
+                        .getArrivalBuilder()
+                        .setTime(leaves + 600);
+                  })));
     }
     assertThat(journeys(A_TO_D)).containsExactly("extra 07:40-07:50");
-    ok(client.post("feed=c", update("extra", it -> it.getTripBuilder().setStartDate("20260601").setScheduleRelationship(TripDescriptor.ScheduleRelationship.CANCELED))));
+    ok(
+        client.post(
+            "feed=c",
+            update(
+                "extra",
+                it ->
+                    it.getTripBuilder()
+                        .setStartDate("20260601")
+                        .setScheduleRelationship(TripDescriptor.ScheduleRelationship.CANCELED))));
     assertThat(journeys(A_TO_D)).isEqualTo(AS_PLANNED);
     assertThat(journeys(A_TO_D.replace("06-01", "06-02"))).containsExactly("extra 07:40-07:50");
   }
@@ -314,8 +341,18 @@ class TransitTest {
   @Test
   void aLoneArrivalAtALoopsStopIsAtItsEnd() {
     load("town", FeedText.small().add("stop_times.txt", "bus,9:00:00,9:00:00,A,5"), false);
-    ok(client.post("", update("bus", it -> it.addStopTimeUpdateBuilder().setStopId("A").getArrivalBuilder().setTime(at("09:05")))));
-    assertThat(journeys("/v1/journeys?from_stop=D&to_stop=A" + MORNING)).containsExactly("bus 08:50-09:05");
+    ok(
+        client.post(
+            "",
+            update(
+                "bus",
+                it ->
+                    it.addStopTimeUpdateBuilder()
+                        .setStopId("A")
+                        .getArrivalBuilder()
+                        .setTime(at("09:05")))));
+    assertThat(journeys("/v1/journeys?from_stop=D&to_stop=A" + MORNING))
+        .containsExactly("bus 08:50-09:05");
   }
 
   @Test

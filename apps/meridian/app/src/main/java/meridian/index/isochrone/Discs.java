@@ -46,7 +46,8 @@ public final class Discs {
       for (int row = (int) Math.round(y - radius); row < Math.round(y + radius); row++) {
         double north = row + 0.5 - y;
         double half = Math.sqrt(Math.max(0, radius * radius - north * north));
-        squares.set(row * columns + (int) Math.round(x - half), row * columns + (int) Math.round(x + half));
+        squares.set(
+            row * columns + (int) Math.round(x - half), row * columns + (int) Math.round(x + half));
       }
     }
     AffineTransformation toDegrees = CostGrid.toDegrees(plane, area, squareMetres);

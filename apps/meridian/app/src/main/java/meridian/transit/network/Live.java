@@ -61,7 +61,8 @@ public final class Live {
       if (placer.knowsIt() || cancelsAddedTrip(report, placer)) fitting.add(part);
     }
     if (fitting.size() > 1) {
-      throw new BadInputException("several timetables have these ids; choose one with timetable=NAME");
+      throw new BadInputException(
+          "several timetables have these ids; choose one with timetable=NAME");
     }
     Part part = fitting.isEmpty() ? parts.getFirst() : fitting.getFirst();
     Placement placed = new Placer(network, part, report, 0).place();
@@ -70,7 +71,9 @@ public final class Live {
   }
 
   private boolean cancelsAddedTrip(TripReport report, Placer placer) {
-    return report.kind() == TripReport.Kind.CANCELLED && !report.trip().isEmpty() && !isIdle(placer.place());
+    return report.kind() == TripReport.Kind.CANCELLED
+        && !report.trip().isEmpty()
+        && !isIdle(placer.place());
   }
 
   private boolean isIdle(Placement placed) {

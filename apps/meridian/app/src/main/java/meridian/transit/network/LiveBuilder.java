@@ -28,7 +28,9 @@ public final class LiveBuilder {
   private record Held(long order, TripReport says, @Nullable Placement placement) {
     long bytes() {
       Run run = placement == null ? null : placement.run();
-      return REPORT_BYTES + (long) CALL_BYTES * says.calls().size() + (run == null ? 0 : 4L * run.times().length);
+      return REPORT_BYTES
+          + (long) CALL_BYTES * says.calls().size()
+          + (run == null ? 0 : 4L * run.times().length);
     }
   }
 
@@ -83,7 +85,11 @@ public final class LiveBuilder {
   /** Does to its reports what the rules have done to theirs. */
   public void apply(News.Event event) {
     switch (event) {
-      case News.Posted(int feed, boolean isFull, long firstOrder, List<Message.Entity> entities) -> {
+      case News.Posted(
+              int feed,
+              boolean isFull,
+              long firstOrder,
+              List<Message.Entity> entities) -> {
         if (isFull) {
           for (var old : entitiesOf(feed)) drop(old.value);
           held.remove(feed);
@@ -98,7 +104,8 @@ public final class LiveBuilder {
       case News.Expired(List<News.Ended> reports) -> {
         for (News.Ended ended : reports) {
           Held now = entitiesOf(ended.feed()).get(ended.entity());
-          if (now != null && now.order() == ended.order()) drop(entitiesOf(ended.feed()).remove(ended.entity()));
+          if (now != null && now.order() == ended.order())
+            drop(entitiesOf(ended.feed()).remove(ended.entity()));
         }
       }
     }

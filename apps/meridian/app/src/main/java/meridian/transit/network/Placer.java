@@ -36,7 +36,8 @@ final class Placer {
   /** Whether the timetable has the id by which the report is found. */
   boolean knowsIt() {
     if (isWhollyNew()) return part.stop(stopId(ownCalls().getFirst())) != NONE;
-    return (report.trip().isEmpty() ? part.route(report.route()) : part.trip(report.trip())) != NONE;
+    return (report.trip().isEmpty() ? part.route(report.route()) : part.trip(report.trip()))
+        != NONE;
   }
 
   private boolean isWhollyNew() {
@@ -160,10 +161,7 @@ final class Placer {
     @Nullable Call[] calls = new Call[pattern.stops().length];
     int next = 0;
     for (Call call : report.calls()) {
-      int place =
-          call.sequence() == NONE
-              ? byStop(pattern, call, next)
-              : bySequence(pattern, call);
+      int place = call.sequence() == NONE ? byStop(pattern, call, next) : bySequence(pattern, call);
       calls[place] = call;
       next = place + 1;
     }
@@ -241,7 +239,8 @@ final class Placer {
     if (instant < 0 || instant > LAST_SECOND) {
       throw new BadInputException(instant + " is no time in seconds since 1970");
     }
-    return (int) LocalDate.ofInstant(Instant.ofEpochSecond(instant), part.timetable.zone()).toEpochDay();
+    return (int)
+        LocalDate.ofInstant(Instant.ofEpochSecond(instant), part.timetable.zone()).toEpochDay();
   }
 
   private static TripReport.Moment instantOf(Call call) {

@@ -69,7 +69,8 @@ public final class Stops {
     for (int metres = 1000; ; metres *= 4) {
       List<Integer> near = near(position, metres);
       if (!near.isEmpty()) {
-        return zone(Collections.min(near, Comparator.comparingInt(it -> position.metresTo(position(it)))));
+        return zone(
+            Collections.min(near, Comparator.comparingInt(it -> position.metresTo(position(it)))));
       }
     }
   }

@@ -36,17 +36,21 @@ public final class Planner {
       int metres = terms.footways().metres(start, List.of(end), limit)[0];
       return metres > limit
           ? Optional.empty()
-          : Optional.of(new Direct(new Access(from.spot(), Access.Mode.WALK, Footways.seconds(metres)), to.spot()));
+          : Optional.of(
+              new Direct(
+                  new Access(from.spot(), Access.Mode.WALK, Footways.seconds(metres)), to.spot()));
     }
     List<Direct> ways = new ArrayList<>();
-    from.stops().forEach((stop, first) -> {
-      Access last = to.stops().get(stop);
-      if (last != null && last.mode() == Access.Mode.NONE) {
-        ways.add(new Direct(first, last.from()));
-      } else if (last != null && first.mode() == Access.Mode.NONE) {
-        ways.add(new Direct(new Access(first.from(), last.mode(), last.seconds()), last.from()));
-      }
-    });
+    from.stops()
+        .forEach((stop, first) -> {
+          Access last = to.stops().get(stop);
+          if (last != null && last.mode() == Access.Mode.NONE) {
+            ways.add(new Direct(first, last.from()));
+          } else if (last != null && first.mode() == Access.Mode.NONE) {
+            ways.add(
+                new Direct(new Access(first.from(), last.mode(), last.seconds()), last.from()));
+          }
+        });
     return ways.stream().min(Comparator.comparingInt(it -> it.way().seconds()));
   }
 
@@ -59,7 +63,8 @@ public final class Planner {
    */
   public List<Journey> journeys(
       End from, End to, Optional<Direct> direct, boolean forward, long instant, int seconds) {
-    List<Journey> found = search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
+    List<Journey> found =
+        search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
     return found.stream()
         .map(first -> {
           if (first.rides() == 0) return first;
@@ -84,7 +89,8 @@ public final class Planner {
     if (direct.isPresent() && direct.get().way().seconds() < best) {
       best = direct.get().way().seconds();
       long departure = forward ? instant : instant - best;
-      List<Leg> legs = way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
+      List<Leg> legs =
+          way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
       found.add(new Journey(departure, departure + best, legs));
     }
     var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, best);
@@ -130,7 +136,8 @@ public final class Planner {
     Journey.Ride first = rides.getFirst();
     Access start = Objects.requireNonNull(from.stops().get(first.from().stop()));
     List<Leg> legs =
-        new ArrayList<>(way(start, start.from(), first.from(), first.departure() - start.seconds()));
+        new ArrayList<>(
+            way(start, start.from(), first.from(), first.departure() - start.seconds()));
     legs.add(first);
     for (int i = 1; i < rides.size(); i++) {
       Journey.Ride before = rides.get(i - 1);
@@ -142,7 +149,11 @@ public final class Planner {
                 : hops.get(i - 1).ready() - hops.get(i).time();
         legs.add(
             new Journey.Way(
-                before.to(), next.from(), Access.Mode.WALK, before.arrival(), before.arrival() + seconds));
+                before.to(),
+                next.from(),
+                Access.Mode.WALK,
+                before.arrival(),
+                before.arrival() + seconds));
       }
       legs.add(next);
     }
@@ -162,7 +173,13 @@ public final class Planner {
     int board = Math.min(hop.enter(), hop.leave());
     int alight = Math.max(hop.enter(), hop.leave());
     return new Journey.Ride(
-        spot(hop, board), spot(hop, alight), hop.course(), hop.run(), hop.convoy().dayStart(), board, alight);
+        spot(hop, board),
+        spot(hop, alight),
+        hop.course(),
+        hop.run(),
+        hop.convoy().dayStart(),
+        board,
+        alight);
   }
 
   private Spot spot(Hop hop, int call) {

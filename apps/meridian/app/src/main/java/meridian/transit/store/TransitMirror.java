@@ -37,7 +37,6 @@ public final class TransitMirror implements AutoCloseable {
   /** What a page takes once it is part of a network. */
   private static final long PAGE_BYTES = 600 << 10;
 
-
   public final Space space;
   public final Mirror mirror;
   private Map<Edition, Timetable> timetables = Map.of();
@@ -52,7 +51,10 @@ public final class TransitMirror implements AutoCloseable {
   public TransitMirror(Blackboard cluster, SpaceInfo spec) {
     space = TransitSpace.open(cluster, spec);
     // Nothing stays in it but the shelf and the tally, so it needs no limit.
-    mirror = space.mirror(Long.MAX_VALUE / 8, List.of(Shelf.class, Page.class, Tally.class, News.class, Report.class));
+    mirror =
+        space.mirror(
+            Long.MAX_VALUE / 8,
+            List.of(Shelf.class, Page.class, Tally.class, News.class, Report.class));
     mirror.releaseViewsAfter(Duration.ofSeconds(1));
   }
 
@@ -62,7 +64,8 @@ public final class TransitMirror implements AutoCloseable {
       MirrorView view = mirror.latest();
       List<Edition> wanted =
           Objects.requireNonNullElse(view.get(Shelf.class, Shelf.KEY), Shelf.EMPTY).served();
-      long news = Objects.requireNonNullElse(view.get(Tally.class, Tally.KEY), Tally.NOTHING).news();
+      long news =
+          Objects.requireNonNullElse(view.get(Tally.class, Tally.KEY), Tally.NOTHING).news();
       if (!wanted.equals(served)) {
         keeping(view, () -> switchTo(wanted, view));
       } else if (nextNews >= 0 && catchUp(view, news)) {

@@ -84,7 +84,10 @@ public final class StreetWalks implements Footways {
     if (start.isPresent() && end.isPresent()) {
       Walk walk = walk(start.get(), end.get(), spread(start.get(), limit));
       if (walk.usesStreets() && walk.centimetres() <= 100 * limit) {
-        List<Step> steps = Stream.iterate(walk.last(), Objects::nonNull, it -> Objects.requireNonNull(it).before()).filter(Objects::nonNull).toList();
+        List<Step> steps =
+            Stream.iterate(walk.last(), Objects::nonNull, it -> Objects.requireNonNull(it).before())
+                .filter(Objects::nonNull)
+                .toList();
         path.add(position(start.get().at()));
         steps.reversed().forEach(step -> path.add(position(step.node())));
         path.add(position(end.get().at()));
@@ -131,7 +134,8 @@ public final class StreetWalks implements Footways {
       Step step = queue.remove();
       Located node = step.node();
       if (!reached.putIfAbsent(node.id(), step)) continue;
-      for (Located next : tile(tileOf(node.longitude()), tileOf(node.latitude())).neighboursOf(node)) {
+      for (Located next :
+          tile(tileOf(node.longitude()), tileOf(node.latitude())).neighboursOf(node)) {
         if (!reached.containsKey(next.id())) {
           queue.add(new Step(next, step.centimetres() + centimetres(node, next), step));
         }
@@ -155,7 +159,8 @@ public final class StreetWalks implements Footways {
         for (Tile.Kerb kerb : tile(column, row).kerbs) {
           double reach = perMetre * (1 + (nearest == null ? MOST_KERB_METRES : nearest.metres()));
           if (gap(latitude, kerb.one().latitude(), kerb.other().latitude()) > reach
-              || gap(longitude, kerb.one().longitude(), kerb.other().longitude()) > reach * stretch) {
+              || gap(longitude, kerb.one().longitude(), kerb.other().longitude())
+                  > reach * stretch) {
             continue;
           }
           Snap snap = projection.onto(kerb.one(), kerb.other());
@@ -181,7 +186,8 @@ public final class StreetWalks implements Footways {
   private Tile tile(int column, int row) {
     long key = ((long) column << Integer.SIZE) + row;
     if (!tiles.containsKey(key)) {
-      tiles.put(key, shared.get(new Tiles.Key(ground, column, row), () -> new Tile(column, row, map)));
+      tiles.put(
+          key, shared.get(new Tiles.Key(ground, column, row), () -> new Tile(column, row, map)));
     }
     return tiles.get(key);
   }

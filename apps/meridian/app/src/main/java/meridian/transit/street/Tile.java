@@ -11,7 +11,9 @@ import meridian.index.position.RoadFilter;
 import meridian.index.street.Junction;
 import meridian.index.street.StreetView;
 
-/** The streets that touch one square of the map, as they serve a walker: both ways, and never shut. */
+/**
+ * The streets that touch one square of the map, as they serve a walker: both ways, and never shut.
+ */
 final class Tile {
   /** In millionths of a degree. */
   static final int SIDE = 10_000;
@@ -34,8 +36,8 @@ final class Tile {
           if (isWalkable(street) && join(from, to)) {
             join(to, from);
             if (isOpen.admits(tail, head, from, to)) {
- kerbs.add(new Kerb(from.id() < to.id() ? from : to, from.id() < to.id() ? to : from));
-}
+              kerbs.add(new Kerb(from.id() < to.id() ? from : to, from.id() < to.id() ? to : from));
+            }
           }
         });
   }

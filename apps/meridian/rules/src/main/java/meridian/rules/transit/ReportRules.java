@@ -82,7 +82,11 @@ public final class ReportRules {
           slot.set(filing.news());
           out.emit(forgettings, new Forgetting(filing.news().number()));
         });
-    rules.rule("forget news", forgettings).after(NEWS_LIFE).with(news.slot()).fire((_, slot, _) -> slot.remove());
+    rules
+        .rule("forget news", forgettings)
+        .after(NEWS_LIFE)
+        .with(news.slot())
+        .fire((_, slot, _) -> slot.remove());
   }
 
   private void announce(News.Event event, Slot<Tally> tally, Out out) {
@@ -112,7 +116,10 @@ public final class ReportRules {
             new Batch(bucket, feed.number(), message.isFull(), endMillis(message, bucket), share)));
     feeds.put(new Feed(feed.id(), feed.number(), used.toLongArray()));
     tally.set(new Tally(Math.max(before.feeds(), feed.number() + 1), order, before.news()));
-    announce(new News.Posted(feed.number(), message.isFull(), before.entities(), message.entities()), tally, out);
+    announce(
+        new News.Posted(feed.number(), message.isFull(), before.entities(), message.entities()),
+        tally,
+        out);
   }
 
   /** Ends are rounded up, so that a bucket is swept seldom, and each bucket at another moment. */

@@ -29,7 +29,8 @@ public record TripReport(
 
   /** The same, once it is known which timetable it is for. */
   public TripReport pinned(long lineage) {
-    return new TripReport(lineage, kind, trip, copy, route, direction, day, start, madeAt, delay, calls);
+    return new TripReport(
+        lineage, kind, trip, copy, route, direction, day, start, madeAt, delay, calls);
   }
 
   /** How the trip stands to the timetable. */
