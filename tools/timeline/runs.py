@@ -21,6 +21,7 @@ class Share:
     partition: int
     ended: float
     size: int
+    computed: float
     uses: dict[str, float]
 
 
@@ -29,6 +30,8 @@ class Stage:
     opened: float
     ended: float
     shares: dict[int, Share] = dataclasses.field(default_factory=dict)
+    # What each partition had spent when it last reported before the opening.
+    ahead: dict[int, list[float]] = dataclasses.field(default_factory=dict)
 
     def finishers(self) -> list[Share]:
         """The last share of each node, from the first node to the last."""
@@ -59,11 +62,17 @@ def add_share(runs: dict[int, Run], node: Process, note: list) -> None:
         return
     disk = min(commit + log, node.sync_millis)
     spent = [tuples, thread, computed, max(0, worked - computed), disk, commit + log - disk]
-    opening = at - stage.opened - sum(spent)
-    # A leader may enter a stage, and wait for its tuples, before the stage is opened.
-    spent[0] = max(0, spent[0] + min(0, opening))
-    uses = dict(zip(USES, [max(0, opening), *spent]))
-    stage.shares[partition] = Share(node, partition, min(at, stage.ended), size, uses)
+    if at < stage.opened:
+        stage.ahead[partition] = [*spent[:4], 0, 0]
+    elif partition in stage.ahead:
+        spent = [max(0, now - then) for now, then in zip(spent, stage.ahead[partition])]
+    # A leader may begin before the stage opens. Only the time after that counts, latest first.
+    left = max(0, at - stage.opened)
+    for i in reversed(range(len(spent))):
+        spent[i] = min(spent[i], left)
+        left -= spent[i]
+    uses = dict(zip(USES, [left, *spent]))
+    stage.shares[partition] = Share(node, partition, min(at, stage.ended), size, computed, uses)
 
 
 def read_runs(job: Job) -> dict[int, Run]:
@@ -142,7 +151,8 @@ class Phases:
             times.append([(weight, it - stage.opened) for it in (half, most, last, stage.ended)])
             early = [share for share in finishers if share.ended <= most]
             for share in early:
-                for use, millis in (*share.uses.items(), ("others", most - share.ended)):
+                idle = max(0, most - max(share.ended, stage.opened))
+                for use, millis in (*share.uses.items(), ("others", idle)):
                     uses[use] += weight * millis / len(early)
             reasons[self.why_last(stage, finishers)] += weight * (last - half)
         return [
@@ -179,7 +189,7 @@ class Phases:
             return weighed([(weight, of(stage, order[-1])) for weight, stage, order in each])
 
         def computing(stage: Stage) -> list[float]:
-            return [share.uses["computing"] for share in stage.shares.values()]
+            return [share.computed for share in stage.shares.values()]
 
         lasts = collections.Counter(str(order[-1].partition) for _, _, order in each)
         return [
