@@ -82,3 +82,8 @@ The last partitions of a run's eleven stages spent 637 ms computing, 246 in comm
 - Services ran 46 cores for HTTP, 31 for collections, 28 for patching and 18 for the client's loop. A third of them had huge pages, which made them warm in 53 s and not 78, and gained nothing under load.
 
 The load took 443 s. When all 57 services then filled their caches at once, nodes missed each other's beats for about 20 s. One service was profiled for 20 s, just after the join.
+
+## The second question
+
+Since then the space has got [a subtree in a partition and a level in a tier](a-layout-for-each-graph.md), and tiers that work ahead. Leads follow stolen time, services follow fewer partitions, patches are smaller and cells are repaired faster.
+A model gives that 620 ms, and knows nothing of the first table. What do they gain together at full size, and what is the longest part now? And do whole subtrees fill the nodes evenly enough?
