@@ -12,6 +12,7 @@ import argparse
 import contextlib
 import lzma
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -21,6 +22,7 @@ from pathlib import Path
 
 WATCH = Path(__file__).parent / "timeline" / "watch.py"
 RETRY_SECONDS = 5
+SERVING = re.compile(r"^ *\d+ +(?:up|slow) ", re.MULTILINE)
 
 # Each port is so far above --port.
 NODE, HTTP, SERVICE, PEER, DRIVER, CLOCK = range(6)
@@ -68,7 +70,7 @@ class Part:
         while True:
             status.write_text("")
             self.ask_cluster("status")
-            if status.read_text().count(" up ") >= len(self.options.nodes):
+            if len(SERVING.findall(status.read_text())) >= len(self.options.nodes):
                 return
             time.sleep(RETRY_SECONDS)
 
