@@ -35,6 +35,44 @@ Sending the two requests side by side would have saved the same commit. But the 
 
 A door need not hold its acknowledgements during a cut if its only companion is the coordinator, which has committed the cut before it tells anybody.
 
+A service packs the rows before it sends them, with 8 bytes for each in place of 20. The door used to do that, after it had logged them on three replicas. Paired tiers keep the long form, since a repeat must have its first attempt's tuples. This was not timed alone.
+
+## On 32 cores
+
+Fifty million edges, three nodes and 2,000 lookups a second. One build ran every row, with switches for the old layout and the two commits. Each row is one load, with 12 s at each rate and no answers checked.
+A cell has freshness p50 / p99, then acknowledgement p99, in ms, and then the nodes' cores. The host had other tenants, and the last column has the seconds for which the machine's cores waited for it.
+
+| Layout | Partitions | Commits | 40,000 a second | 160,000 | 400,000 | Wait |
+|---|--:|--:|---|---|---|--:|
+| Paired | 12 | 2 | 307 / 461; 44; 3.1 | 1,819 / 2,425; 266; 7.0 | 13% refused | 694 |
+| Paired | 24 | 2 | 379 / 709; 130; 4.2 | 856 / 1,212; 230; 8.6 | 6% refused | 718 |
+| Local level 2 | 33 | 1 | 299 / 434; 42; 3.5 | 422 / 627; 63; 7.6 | 514 / 729; 78; 11.8 | 159 |
+| **Local level 3** | **33** | 1 | 229 / 360; 30; 2.6 | 334 / 473; 52; 7.1 | 397 / 578; 55; 10.9 | 78 |
+| Local level 3 | 24 | 1 | 240 / 371; 29; 2.7 | 356 / 522; 56; 7.2 | 518 / 1,237; 163; 11.7 | 438 |
+| Local level 3 | 24 | 2 | 244 / 377; 39; 2.8 | 332 / 473; 49; 6.6 | 440 / 606; 54; 10.7 | 2 |
+
+**The old layout had the two worst hosts, so these rows overstate the gain.** An earlier series on this kind of machine gave it a freshness p99 of 1,532 to 1,663 at 400,000, on 12 partitions.
+
+- The first rule asked for eight subtrees for each partition, which gave level 2 on 33 partitions. Level 3 has six, and was better at every rate, so the rule now asks for five.
+- The single commit shows no gain here. A commit takes a few milliseconds on one machine, and the host hides that.
+
+## On noisy nodes
+
+`tools/noisy.py` ran six nodes of two cores, with 20 million edges on 24 partitions and 80,000 updates a second, for 20 s. The service and the driver shared the same twelve cores. The second pair also had leads that follow stolen time, and its 70 checked answers were exact.
+
+| p50 / p99, ms | Freshness | Acknowledgements |
+|---|---|---|
+| Paired tiers, two commits | 750 / 1,450 | 78 / 334 |
+| New layout, two commits | 541 / 897 | 32 / 139 |
+| Paired tiers, two commits | 795 / 1,450 | 63 / 189 |
+| New layout, one commit, packed rows | 864 / 1,352 | 31 / 158 |
+
+So the one door halves the median acknowledgement. **A gain in freshness is not shown on this rig,** whose processors are the limit.
+In the second pair, the leaves' tier took 303 ms in both layouts, and its last partition waited for a thread for over half of that. The levels above took 211 ms before and 277 after, since level 4 now had two partitions, usually on one node.
+Larger shares for the upper tiers would mend that at the subtrees' cost. That was not measured, so it is not in.
+
+A small graph with twelve levels should have stood in for the tall one. Its load did not end within six minutes, so that trial gave nothing.
+
 ## The model
 
 The model of the run at two billion edges gives these, as p50 / p99 in ms.

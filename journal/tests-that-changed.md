@@ -85,3 +85,14 @@ Not yet checked by a second reader.
 
 - `OtherSpeedsTest` expected sound nodes to limp. That came from [the simulator's leaping clocks](a-machines-real-speed.md#sound-nodes-that-limped-in-the-simulator), so it now demands that none limps with true ones.
 - Two new cases of `LimpingTest` made followers busy or slow in the same instant as the leader. The leader could then act 50 ms before their beats told of it, which depends on the history. The followers now change a second earlier.
+
+## One program for all layouts
+
+Nobody else has checked these.
+
+| Test | What changed |
+|---|---|
+| `GatedSwitchTest` | It names the layout that it used to get by default, since it writes traffic past any door. |
+| `TieredIndexTest`, `RandomFeedsTest`, `FeedPlacesTest`, `DealerTest`, `OpenRecordsTest` | They name blueprints in place of programs. They keep their old layouts and have new ones too, but the first two no longer check which one the loader would choose. `ArchitectTest` does. |
+| `FailuresAtASwitchTest` | Its spaces with doors have a new layout, so its cases no longer run on paired tiers. |
+| `MeridianLayoutTest` | It makes each program from the released layout, as a client does, and not from the file's name. |
