@@ -1,5 +1,6 @@
 package meridian.index.build;
 
+import java.util.function.Function;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -167,18 +168,22 @@ public final class Assembly {
         new Builder(excerpt, cell, register, plan.sizes().widestTopBoundary(plan.vertexCount()));
     Rim wider = excerpt.addedTo(rim);
     List<Plot> plots = plot.divide(cuts.lower().stream().mapToInt(VertexSet::size).toArray());
+    List<Integer> children = IntStream.range(0, plots.size()).boxed().toList();
+    Function<Integer, Optional<Finished>> child =
+        i -> build(cuts.lower().get(i), plots.get(i), cell.cell(), wider);
+    // A partition takes one write at a time, so jobs that share one would only wait for each other.
     List<Optional<Finished>> lower =
-        crew.each(
-            IntStream.range(0, plots.size()).boxed().toList(),
-            i -> build(cuts.lower().get(i), plots.get(i), cell.cell(), wider));
+        dealer.sharesPlaceWithChildren(cell.cell())
+            ? children.stream().map(child).toList()
+            : crew.each(children, child);
     if (!owns(plot)) {
       return Optional.empty();
     }
-    List<Finished> children =
-        IntStream.range(0, plots.size())
-            .mapToObj(i -> lower.get(i).orElseGet(() -> await(plots.get(i), cell.cell())))
+    List<Finished> below =
+        children.stream()
+            .map(i -> lower.get(i).orElseGet(() -> await(plots.get(i), cell.cell())))
             .toList();
-    Finished built = save(builder, cell, parent, children);
+    Finished built = save(builder, cell, parent, below);
     if (built.outline().open()) {
       progress.accept(
           "a cell over %,d vertices stays open, with %,d in its cuts and %,d around it; lookups across it will be slow"

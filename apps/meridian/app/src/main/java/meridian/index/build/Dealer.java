@@ -88,12 +88,16 @@ final class Dealer {
   long rootOf(Plot plot, long parent) {
     int level = sizes.level(plot.vertexCount());
     long cell = raised(Names.cell(plot.lastCell(), level));
-    if (parent != Names.NO_CELL && Names.level(parent) <= blueprint.localLevel()) {
+    if (parent != Names.NO_CELL && sharesPlaceWithChildren(parent)) {
       return Names.placed(cell, Names.place(parent));
     }
     int turnsLevel = Math.max(level, localLevel);
     long turn = turn(turnsLevel, plot.offset(), plot.vertexCount());
     return Names.placed(cell, place(partitionFor(tier(cell), turnsLevel, turn), turn));
+  }
+
+  boolean sharesPlaceWithChildren(long cell) {
+    return Names.level(cell) <= blueprint.localLevel();
   }
 
   /** The same tree, with each cell's place in its name. */
