@@ -37,16 +37,34 @@ A lost mark costs the wait for the seal. A sender that was not expected costs a 
 
 ## What the tests see
 
-Each guard was taken out in turn, under 200 storms of `--focus ahead`.
+Each guard was taken out in turn, under 200 storms of `--focus ahead` and under `WorkingAheadTest`.
 
-| Planted bug | Storms that fail |
-|---|--:|
-| The seal names no chunk of an earlier tier | 3 of the first 48 |
-| A tier ends without its seal | 1 |
-| A chunk of a later run is taken in | 0 |
-| A report from before the seal counts | 0 |
-| A tier enters before the cut has passed | 0 |
-| The seal drops acknowledged dues | 0 |
-| Dues to later tiers are dropped once acknowledged | 0 |
+| Planted bug | Storms that fail | Scripts |
+|---|--:|---|
+| The seal names no chunk of an earlier tier | 3 of the first 48 | Planted for good in `aSealThatNamesNothingIsCaught` |
+| A tier ends without its seal | 1 | `anUnexpectedSenderCosts…` |
+| A chunk of a later run is taken in | 0 | `aChunkOfTheNextRunWaits…` |
+| A tier enters before the cut has passed | 0 | `noTierGoesAheadOfACut…` |
+| The seal drops what was deferred before it | 0 | `aSealKeepsWhatWasDeferred…` |
+| Dues to later tiers are dropped once acknowledged | 0 | `aSenderNamesAnAcknowledgedChunk…`, which checks the guard and not the history that needs it |
+| A report from before the seal counts | 0 | None. A partition that is owed a chunk must report again anyway, so this guard is a second line. |
 
-So the storms are weak here: they have few runs in flight at once.
+**The storms are weak here,** since they have few runs in flight and seldom fill a channel. The scripts were written after they had missed these.
+
+## What it gains
+
+**Nothing that could be shown, on a short graph.** Eight nodes of three cores ran under `tools/noisy.py --steal 0.08`, on an otherwise idle EPYC: `generated:20000000:7` in 64 partitions, 120,000 updates and 2,000 lookups a second,
+35 s after a warm-up of 25. The builds took turns, and differ only in Meridian's declaration. All 36 checked answers were exact.
+
+| ms | Without | With |
+|---|---|---|
+| Freshness p50 | 440, 397, 410 | 391, 414, 430 |
+| Freshness p99 | 1,032, 746, 729 | 774, 639, 1,057 |
+| Acknowledgements p50 | 36, 32, 33 | 37, 35, 44 |
+| Acknowledgements p99 | 122, 84, 114 | 165, 97, 222 |
+
+Runs came every 250 ms in both, which is the pace. Acknowledgements were slower in all three pairs. That was not traced; each later partition logs one more entry in a run, and so may the coordinator.
+So Meridian declares it only for graphs with eight tiers. The commit "Let Meridian's cells start when their children are done" has it for all.
+
+**For those, the gain is only modelled, and the model is in doubt.** It took the slowest cell of a level to change from run to run. [The measured table](where-the-time-goes.md) says that from level 7 up it is mostly the same cell,
+and last by its own work. Working ahead can then save only the openings, about 75 ms of 1,270, and the levels below. To settle it, replay a captured top with and without the declaration.

@@ -53,6 +53,7 @@ class SampleBytesTest {
           "Bag.neverDiscard(",
           "Bag.refuseWrites(",
           "Vectors.minPlusEliminate(",
+          "Tiers.inAnyOrder(",
           "Out.mayEmit(",
           "Out.retried(",
           "Bag.index(",

@@ -122,6 +122,16 @@ class WorkingAheadTest {
     return script.await(script.space.read(Match.of(Takings.class).at((long) COUNTRY))).get();
   }
 
+  private static String watchCountry(Script script) {
+    return script.await(script.space.watch(Match.of(Takings.class).at((long) COUNTRY)));
+  }
+
+  private static List<Long> coinsAfterEachRun(Script script, String cursor) {
+    return script.await(script.space.poll(cursor, Takings.class, Duration.ZERO)).tuples().stream()
+        .map(Takings::coins)
+        .toList();
+  }
+
   private static void trade(Script script, Day day) {
     script.await(script.space.write(day));
     script.runFor(2 * SECONDS);
@@ -145,6 +155,7 @@ class WorkingAheadTest {
     // With the last partition, the country's whole tier is done before its seal.
     int last = PARTITIONS - 1;
     Script script = script(true, new Day(0, List.of(QUICK_SHOP, last), 1));
+    String cursor = watchCountry(script);
     silenceSlowShop();
     var day = new Day(0, List.of(QUICK_SHOP, SLOW_SHOP, last), 1);
     long run = script.await(script.space.write(day)).version();
@@ -153,6 +164,7 @@ class WorkingAheadTest {
 
     assertThat(first).isNotDone();
     assertThat(countryAtTheEnd(script)).isEqualTo(new Takings(COUNTRY, 3, 3));
+    assertThat(coinsAfterEachRun(script, cursor)).containsExactly(3L);
   }
 
   @Test
@@ -248,16 +260,13 @@ class WorkingAheadTest {
   @Test
   void aChunkOfTheNextRunWaitsThoughItFillsItsChannel() {
     Script script = script(true, BOTH);
-    Match<Takings> country = Match.of(Takings.class).at((long) COUNTRY);
-    String cursor = script.await(script.space.watch(country));
+    String cursor = watchCountry(script);
     silenceSlowShop();
     trade(script, BOTH);
     trade(script, new Day(0, List.of(COUNTRY), 4000));
     var _ = countryAtTheEnd(script);
 
-    assertThat(script.await(script.space.poll(cursor, Takings.class, Duration.ZERO)).tuples())
-        .extracting(Takings::coins)
-        .containsExactly(4L, 4004L);
+    assertThat(coinsAfterEachRun(script, cursor)).containsExactly(4L, 4004L);
   }
 
   @Test
