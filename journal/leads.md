@@ -85,7 +85,40 @@ Of 85 promises, 62 were kept, 18 untested and these five broken:
 
 | Promise | Judgement |
 |---|---|
-| `errors` | **Probably the product.** An incident's `PUT` with a `ttl` had 18 attempts at three services while no node could reach another. Its 372 later repeats, with the same key and body, got 400 "used for a different request". The space had been fenced a minute earlier, and a node's old disk had just been put back. Eight rounds with a paused lone node did not show it. |
+| `errors` | The product, and [since mended](bugs/refusal-uses-key-up.md). An incident's `PUT` with a `ttl` had 18 attempts at three services while no node could reach another. Its 372 later repeats, with the same key and body, got 400 "used for a different request". The space had been fenced a minute earlier, and a node's old disk had just been put back. Eight rounds with a paused lone node did not show it. |
 | `release-exact` | The checker. A release that timed out is not recorded, and the map switched all the same. Every answer since the last recorded release is exact for one map, with one switch, at run 2351. |
 | `progress`, `recovery` | The tester's two mistakes, and the crowded machine for a release that outlasted 240 s. Not each failed call was read. |
 | `rush-rate` | The crowded machine. |
+
+## Working ahead, partial mirrors, layouts and timetables, before 0.7.0
+
+All ran on real processes, on one crowded machine, and each once unless a count is given. Pauses and kills were signals, so no unsynced write was lost and no link was cut.
+
+**Held.**
+
+- **Regional services,** three on a graph of 61,000 edges in 24 partitions, of which each followed 3 to 10. Meridian worked ahead, in the new layout. Nodes and services were paused and killed, time was stolen until nodes said so, and the map was released twice.
+  All 4,135 routes and their paths equalled Dijkstra's at their own run, and no fresh one was stale. Of 20,177 keyed rows, many of them repeated after a hang-up, none was lost or out of order.
+- **The same through the upgrade,** with two regions and a whole service: from 0.6.0, forward, back, forward, `finalize`, a kill of every node and a release. All 4,671 routes were exact.
+- **Four tiers in any order,** twice, under pauses, stolen time, kills, paused rules, backups, and deploys that took `inAnyOrder()` out and put it back. One trial had a flood.
+  Each of 145,000 writes passed all its tiers in one run, and those along one path kept their order. All 485 scans showed whole runs, and no task of stage 0 followed stage 1. 14,500 tuples were taken once each, and no timer was early. No write that got 429 was saved.
+- **`meridian carry-over`** on Monaco, from 4 partitions to 24 and from 12 to 48, with stamped speeds, stops, closures, added edges, incidents and origins. Lists and routes were equal afterwards, after a second copy, after expiry, and under the same further feed.
+  One comparison differed, while speeds were expiring between its two readings; the trial without short lives had no difference. At the new doors, repeats got their first reply, and other requests under a used key got 400.
+- **Live reports,** at two services, through kills, a replaced timetable and a pause that outlasted the news. Each of 1,274 journeys showed exactly the messages up to its run. A message of 100,000 entities and 500,000 calls was taken.
+
+**Found.** Reports reached another timetable's trip with the same id, lapsed when a feed was added, confused the days of an added trip, and took a loop's last call for its first. All four were mended, and their cases then passed.
+A slow later tier holds no write back, which is a [known issue](../docs/known-issues.md).
+
+**A wrong turn.** Two trials of the regional services ran on 0.6.0, because the script took its earlier release from a variable that was set already. Only a missing metric showed it. They are not counted above.
+
+**Not tried.**
+
+- A power cut under the rarer checkpoints; patches of cells as wide as a large map's; admission in a free-running space, from Java, or beside a dead partition.
+- `at_goal` across a change of leader or a restore, and `carry-over` with Kafka readers or from a space of 0.6.0.
+- Journeys from positions, drives, transit isochrones, and any real GTFS feed.
+
+**From reading.**
+
+- A repeat of a real-time message under its key gets 413 if the service's heap has filled since, and its `accepted` and `rejected` are worked out anew.
+- `Writer.requireUnusedKey` also notes a key without its request's fingerprint. It runs only for a retired map that has lost rows, so a service that still has those rows might then answer 400.
+- `carry-over` compares graphs by their counts and a digest of places. It undoes nothing, so an edge that is reset in the old space between two attempts keeps its weight in the new one.
+- `Progress` has gained a component, so a record pattern that was written for 0.6.0 no longer compiles.

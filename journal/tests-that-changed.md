@@ -81,7 +81,7 @@ A record without such a release is judged as before. Nobody else has read this.
 
 ## Stolen time
 
-Not yet checked by a second reader.
+A second reader, a model, found the first change below stricter, since it asserted a bug and now forbids it. The second is slightly weaker: nothing now tests a leader and its followers that slow down together, where a lead may move in vain. That costs only time.
 
 - `OtherSpeedsTest` expected sound nodes to limp. That came from [the simulator's leaping clocks](a-machines-real-speed.md#sound-nodes-that-limped-in-the-simulator), so it now demands that none limps with true ones.
 - Two new cases of `LimpingTest` made followers busy or slow in the same instant as the leader. The leader could then act 50 ms before their beats told of it, which depends on the history. The followers now change a second earlier.
