@@ -96,9 +96,9 @@ All ran on real processes, on one crowded machine, and each once unless a count 
 
 **Held.**
 
-- **Regional services,** three on a graph of 61,000 edges in 24 partitions, of which each followed 3 to 10. Meridian worked ahead, in the new layout. Nodes and services were paused and killed, time was stolen until nodes said so, and the map was released twice.
+- **Regional services,** three on a graph of 61,000 edges in 24 partitions, of which each followed 3 to 10. That build of Meridian worked ahead in every new layout. Nodes and services were paused and killed, time was stolen until nodes said so, and the map was released twice.
   All 4,135 routes and their paths equalled Dijkstra's at their own run, and no fresh one was stale. Of 20,177 keyed rows, many of them repeated after a hang-up, none was lost or out of order.
-- **The same through the upgrade,** with two regions and a whole service: from 0.6.0, forward, back, forward, `finalize`, and a kill of every node. It ran twice: with a release, and on a later build whose rules work ahead, with stolen time. All 9,836 routes were exact.
+- **The same through the upgrade,** with two regions and a whole service: from 0.6.0, forward, back, forward, `finalize`, and a kill of every node. It ran twice: with a release, and on a later build with stolen time. All 9,836 routes were exact.
 - **Four tiers in any order,** twice, under pauses, stolen time, kills, paused rules, backups, and deploys that took `inAnyOrder()` out and put it back. One trial had a flood.
   Each of 145,000 writes passed all its tiers in one run, and those along one path kept their order. All 485 scans showed whole runs, and no task of stage 0 followed stage 1. 14,500 tuples were taken once each, and no timer was early. No write that got 429 was saved.
 - **`meridian carry-over`** on Monaco, from 4 partitions to 24 and from 12 to 48, with stamped speeds, stops, closures, added edges, incidents and origins. Lists and routes were equal afterwards, after a second copy, after expiry, and under the same further feed.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Four writers flood tier 0 for 30 s, and a slow rule is in tier 1. Passes if the work is done within
-# 20 s of their end. CONTROL=1 puts that rule in tier 0.
+# Four writers flood tier 0 for 30 s, and a slow rule is in tier 1. Passes if the work is done
+# within 20 s of their end. CONTROL=1 puts that rule in tier 0.
 
 import json
 import time
