@@ -173,9 +173,13 @@ class HalfCloseTest {
     try (Socket client = connect()) {
       send(client, "GET /wait");
       HttpCall call = waiting.get();
-      nowNanos = SECONDS.toNanos(1);
       var swept = new CompletableFuture<Void>();
-      call.executor().execute(() -> afterRounds(3, call, swept));
+      // A request that came with the handshake starts before its socket has joined the thread.
+      call.executor()
+          .execute(() -> {
+            nowNanos = SECONDS.toNanos(1);
+            afterRounds(3, call, swept);
+          });
       swept.get();
 
       assertThat(halfCloseAndRead(client)).startsWith("HTTP/1.1 408");
