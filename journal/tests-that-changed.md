@@ -96,3 +96,13 @@ Nobody else has checked these.
 | `TieredIndexTest`, `RandomFeedsTest`, `FeedPlacesTest`, `DealerTest`, `OpenRecordsTest` | They name blueprints in place of programs. They keep their old layouts and have new ones too, but the first two no longer check which one the loader would choose. `ArchitectTest` does. |
 | `FailuresAtASwitchTest` | Its spaces with doors have a new layout, so its cases no longer run on paired tiers. |
 | `MeridianLayoutTest` | It makes each program from the released layout, as a client does, and not from the file's name. |
+
+## Mirrors and HTTP
+
+Nobody else has read these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `OneRegion` | It excuses reads of an open top cell by asking the plan. | It had taken a cell whose shape is not foreign to be of the top. Such shapes are now foreign, so reading a closed one fails too. |
+| `OsrmTest` | The invalid value of `stale` is `yes`, where it was `no`. | `no` has become valid. |
+| `HalfCloseTest`, the read that has waited | Its clock moves on the connection's thread. | It hung once with TLS. By reading, a request that comes with the handshake starts before its socket joins the thread, and a clock that stands still after that never shows the socket to be quiet. With that gap widened to 20 ms it now passed 40 times. |
