@@ -41,6 +41,20 @@ An ordinary mirror keeps both. A regional service already copes with a run that 
 Rows are made for at most four versions past the one that is shown. With eight tiers the first is seven ahead, and its rows would all have been made between the announcement and the view.
 A limit of eight would have doubled the rows that wait. Instead a push that arrives too early is prepared when the mirror comes within four of it.
 
+## Measured
+
+Three nodes and eight regional services ran on one machine. Bytes and packets are what all the services got from the nodes.
+
+**With many subtrees in each region it gains nothing.** The loader deals a region's subtrees over all partitions. On 10 million edges and 128 partitions, a service still followed 92 to 122.
+
+| 4,000 updates a second, 12 cores | KB a run | Packets a run | Nodes' cores | Services' cores | Freshness p50 / p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Before, twice | 317, 277 | 138, 138 | 2.0, 1.6 | 3.8, 3.9 | 139 / 334, 120 / 313 |
+| After, once | 310 | 139 | 1.8 | 4.0 | 133 / 268 |
+
+**With fewer subtrees than partitions,** as at two billion edges, it does. On 4 million edges and 256 partitions, the services followed 8 to 31 each, so a run took 193 pushes in place of 2,048.
+That was one run each on six cores, which were too few: both missed the limits, and the one that followed all met cold nodes. Its bytes fell from 527 to 373 KB a run, and its times say nothing.
+
 ## In the simulator
 
 Half of the storms' mirrors follow only what they hold, and their reader evicts and takes up whole partitions at random.
