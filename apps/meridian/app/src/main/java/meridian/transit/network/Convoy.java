@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record Convoy(long dayStart, byte[] doors, Run[] runs) {
   static Convoy[] of(List<Run> runs, long dayStart) {
-    runs.sort(Comparator.comparingInt(run -> run.time(1)));
+    runs.sort(Comparator.comparingInt(Run::leastShift));
     List<List<Run>> groups = new ArrayList<>();
     for (Run run : runs) groupFor(run, groups).add(run);
     return groups.stream()

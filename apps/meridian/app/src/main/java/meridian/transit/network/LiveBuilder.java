@@ -30,7 +30,7 @@ public final class LiveBuilder {
       Run run = placement == null ? null : placement.run();
       return REPORT_BYTES
           + (long) CALL_BYTES * says.calls().size()
-          + (run == null ? 0 : 4L * run.times().length);
+          + (run == null || run.times() == run.timing() ? 0 : 4L * run.times().length);
     }
   }
 

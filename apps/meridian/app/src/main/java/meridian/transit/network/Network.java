@@ -63,7 +63,7 @@ public final class Network {
       part.courses[number] = draft.number();
       int[] times = timetable.timings().get(trip.timing()).times();
       for (int start : trip.starts()) {
-        draft.runs().add(new Run(trip, start, times, pattern.doors(), false, null));
+        draft.runs().add(Run.of(trip, start, times, pattern.doors(), false));
       }
     }
     drafts.forEach((calls, draft) -> {

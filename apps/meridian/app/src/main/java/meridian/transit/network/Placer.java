@@ -101,13 +101,11 @@ final class Placer {
     Run plan =
         place != NONE
             ? course.planned()[place]
-            : new Run(
+            : Run.of(
                 unlisted(id, trip.headsign(), trip.route()),
                 start,
                 part.timetable.timings().get(trip.timing()).times(),
-                pattern.doors(),
-                false,
-                null);
+                pattern.doors(), false);
     boolean keepsCalls = report.kind() != Kind.CANCELLED && report.kind() != Kind.REROUTED;
     @Nullable Call[] calls = keepsCalls ? matched(pattern) : new Call[0];
     int day = day(trip, plan, calls, isCopy);
@@ -138,7 +136,7 @@ final class Placer {
         order,
         subject,
         day,
-        new Run(plan.trip(), start, times, doors, true, plan),
+        plan.reported(times, doors),
         keepsCourse ? null : new Course(part, berths, new Run[0]));
   }
 
@@ -290,7 +288,7 @@ final class Placer {
         order,
         subject,
         day,
-        new Run(trip, 0, times, doors, true, null),
+        Run.of(trip, 0, times, doors, true),
         new Course(part, berths, new Run[0]));
   }
 }

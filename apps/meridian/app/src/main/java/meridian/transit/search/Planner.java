@@ -63,42 +63,39 @@ public final class Planner {
    */
   public List<Journey> journeys(
       End from, End to, Optional<Direct> direct, boolean forward, long instant, int seconds) {
-    List<Journey> found =
-        search(from, to, direct, forward, instant, seconds, terms.mostChanges() + 1);
-    return found.stream()
-        .map(first -> {
-          if (first.rides() == 0) return first;
-          long end = forward ? first.arrival() : first.departure();
-          int span = (int) Math.abs(end - instant);
-          return search(from, to, Optional.empty(), !forward, end, span, first.rides()).getLast();
-        })
-        .toList();
+    End goal = forward ? to : from;
+    int bound = seconds + 1;
+    List<Journey> found = new ArrayList<>();
+    if (direct.isPresent() && direct.get().way().seconds() < bound) {
+      Access way = direct.get().way();
+      bound = way.seconds();
+      long departure = forward ? instant : instant - bound;
+      found.add(new Journey(departure, departure + bound, way(way, way.from(), direct.get().to(), departure)));
+    }
+    // A goal that nothing serves would have the search go through the whole network.
+    long latest = forward ? instant + bound : instant - bound;
+    if (new Rounds(live, terms, !forward, latest, goal, bound + 1).next().isEmpty()) return found;
+
+    var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, bound);
+    for (Finish finish : finishes(rounds, goal, bound, terms.mostChanges() + 1)) {
+      Rounds back = rounds.turnedRound(terms, goal, finish.time());
+      Hop hop = finishes(back, forward ? from : to, finish.time() + 1, finish.rides()).getLast().hop();
+      if (finish.rides() == 1) found.clear();
+      found.add(journey(hop, from, to, !forward));
+    }
+    return found;
   }
 
-  private List<Journey> search(
-      End from,
-      End to,
-      Optional<Direct> direct,
-      boolean forward,
-      long instant,
-      int seconds,
-      int mostRides) {
-    End goal = forward ? to : from;
-    int best = seconds + 1;
-    List<Journey> found = new ArrayList<>();
-    if (direct.isPresent() && direct.get().way().seconds() < best) {
-      best = direct.get().way().seconds();
-      long departure = forward ? instant : instant - best;
-      List<Leg> legs =
-          way(direct.get().way(), direct.get().way().from(), direct.get().to(), departure);
-      found.add(new Journey(departure, departure + best, legs));
-    }
-    var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, best);
+  /** The last ride to a goal, and the time of getting there. */
+  private record Finish(Hop hop, int rides, int time) {}
+
+  /** For each number of rides, the quickest way to the goal, if it beats those with fewer. */
+  private List<Finish> finishes(Rounds rounds, End goal, int bound, int mostRides) {
+    List<Finish> found = new ArrayList<>();
+    int best = bound;
     for (int rides = 1; rides <= mostRides; rides++) {
-      List<Hop> hops = rounds.next();
-      if (hops.isEmpty()) break;
       Hop winner = null;
-      for (Hop hop : hops) {
+      for (Hop hop : rounds.next()) {
         Access last = goal.stops().get(stopOf(hop));
         if (last != null && hop.time() + last.seconds() < best) {
           best = hop.time() + last.seconds();
@@ -106,8 +103,7 @@ public final class Planner {
         }
       }
       if (winner != null) {
-        if (rides == 1) found.clear();
-        found.add(journey(winner, from, to, forward));
+        found.add(new Finish(winner, rides, best));
         rounds.lowerBound(best);
       }
     }

@@ -70,6 +70,9 @@ final class Rounds {
   private final Map<ZoneId, Integer> offsets = new HashMap<>();
   private int round;
 
+  /** The search from the other end that has found the journeys which this one only improves. */
+  private @Nullable Rounds opposite;
+
   /** Only what happens before this is of use. */
   private int bound;
 
@@ -91,6 +94,18 @@ final class Rounds {
         .forEach((stop, way) -> {
           for (int berth : berths.at(stop)) ready(berth, way.seconds(), null);
         });
+  }
+
+  /** The search back from a time at which this one has reached its goal, to where it began. */
+  Rounds turnedRound(Terms terms, End goal, int time) {
+    var back = new Rounds(live, terms, !forward, forward ? origin + time : origin - time, goal, time + 1);
+    back.opposite = this;
+    return back;
+  }
+
+  /** Whether the opposite search, if any, has been to a berth in time to meet this one there. */
+  private boolean canMeet(int berth, int time) {
+    return opposite == null || opposite.mark(berth).ready <= Math.abs(origin - opposite.origin) - time;
   }
 
   void lowerBound(int time) {
@@ -191,7 +206,7 @@ final class Rounds {
       int leaveEvent = forward ? 2 * call : 2 * call + 1;
       if (aboard != null && entry != null && (convoy.doors()[call] & leaveDoor) != 0) {
         int time = sign * (shift + aboard.time(leaveEvent));
-        if (time < mark.arrived && time < bound) {
+        if (time < mark.arrived && time < bound && canMeet(calls[call], time)) {
           if (mark.arrivedRound != round) arrivals.add(mark);
           mark.arrived = time;
           mark.arrivedRound = round;
