@@ -105,7 +105,8 @@ final class Placer {
                 unlisted(id, trip.headsign(), trip.route()),
                 start,
                 part.timetable.timings().get(trip.timing()).times(),
-                pattern.doors(), false);
+                pattern.doors(),
+                false);
     boolean keepsCalls = report.kind() != Kind.CANCELLED && report.kind() != Kind.REROUTED;
     @Nullable Call[] calls = keepsCalls ? matched(pattern) : new Call[0];
     int day = day(trip, plan, calls, isCopy);

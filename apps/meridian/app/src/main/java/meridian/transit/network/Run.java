@@ -37,8 +37,10 @@ public record Run(
     }
     // One that is equally late throughout needs no times of its own.
     return least == most
-        ? new Run(trip, start + least, times, liveDoors, true, this, times, start + least, start + most)
-        : new Run(trip, start, liveTimes, liveDoors, true, this, times, start + least, start + most);
+        ? new Run(
+            trip, start + least, times, liveDoors, true, this, times, start + least, start + most)
+        : new Run(
+            trip, start, liveTimes, liveDoors, true, this, times, start + least, start + most);
   }
 
   public int time(int event) {

@@ -70,7 +70,9 @@ public final class Planner {
       Access way = direct.get().way();
       bound = way.seconds();
       long departure = forward ? instant : instant - bound;
-      found.add(new Journey(departure, departure + bound, way(way, way.from(), direct.get().to(), departure)));
+      found.add(
+          new Journey(
+              departure, departure + bound, way(way, way.from(), direct.get().to(), departure)));
     }
     // A goal that nothing serves would have the search go through the whole network.
     long latest = forward ? instant + bound : instant - bound;
@@ -79,7 +81,8 @@ public final class Planner {
     var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, bound);
     for (Finish finish : finishes(rounds, goal, bound, terms.mostChanges() + 1)) {
       Rounds back = rounds.turnedRound(terms, goal, finish.time());
-      Hop hop = finishes(back, forward ? from : to, finish.time() + 1, finish.rides()).getLast().hop();
+      Hop hop =
+          finishes(back, forward ? from : to, finish.time() + 1, finish.rides()).getLast().hop();
       if (finish.rides() == 1) found.clear();
       found.add(journey(hop, from, to, !forward));
     }

@@ -98,14 +98,16 @@ final class Rounds {
 
   /** The search back from a time at which this one has reached its goal, to where it began. */
   Rounds turnedRound(Terms terms, End goal, int time) {
-    var back = new Rounds(live, terms, !forward, forward ? origin + time : origin - time, goal, time + 1);
+    var back =
+        new Rounds(live, terms, !forward, forward ? origin + time : origin - time, goal, time + 1);
     back.opposite = this;
     return back;
   }
 
   /** Whether the opposite search, if any, has been to a berth in time to meet this one there. */
   private boolean canMeet(int berth, int time) {
-    return opposite == null || opposite.mark(berth).ready <= Math.abs(origin - opposite.origin) - time;
+    return opposite == null
+        || opposite.mark(berth).ready <= Math.abs(origin - opposite.origin) - time;
   }
 
   void lowerBound(int time) {
