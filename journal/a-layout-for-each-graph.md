@@ -90,6 +90,17 @@ The model of the run at two billion edges gives these, as p50 / p99 in ms.
 
 **The guess that one door suits every graph was wrong.** Behind a short chain it is the slowest tier, so such a graph keeps up to three.
 
+## At two billion edges
+
+[The second run at full size](where-the-time-goes.md) had this layout among other changes, on noisier hosts than the first, and before rows were packed for the door. So it does not show this change alone.
+**It missed the model by far:** freshness was 1,418 / 9,515 ms against 1,620 / 4,401 before, and acknowledgements 50 / 354 against 48 / 365. The model has not been fitted to it.
+
+- **The subtrees' tier took 347 ms, where the model has 132,** and so set the spacing of runs. Its last partition computed for 120 ms, and spent 171 waiting for a thread or a core. Only 29 of the 48 nodes led any of its work.
+  Spreading the leads of busy subtrees comes first. Subtrees of level 4 would spread the work itself, but need a ninth tier.
+- **The one door did not shorten acknowledgements.** In each run it computed for 45 ms and waited 47 for its commit, and requests queue behind both. Three doors had taken 18 and 30.
+- **The load saved cells four to five times more slowly.** A client has one write of 512 KB in flight for each partition, and a loader built all regions of a subtree at once.
+  It now builds one region of each subtree at a time. With 25 ms of delay each way and a small graph of the same shape, 70% of the cells then took 83 s in place of over 141, in one run each on a busy machine. That was not repeated at full size.
+
 ## The way from an old layout
 
 | Option | Verdict |
