@@ -17,10 +17,10 @@ meridian() {
   BLACKBOARD_JAVA_OPTS=-Xmx6g exec taskset -c "$cores" "$BIN/meridian" "$@"
 }
 
-# measure NAME WARM_UP SECONDS
+# measure NAME WARM_UP SECONDS [FLAGS]
 measure() {
   (meridian bench "$graph" --seed 7 --url "$url" --rate "${RATE:-80000}" --lookups 2000 \
-    --warm-up "$2" --seconds "$3" --checks 0 --untouched 2>"$WORK/errors") >"$WORK/report" || true
+    --warm-up "$2" --seconds "$3" --checks 0 --untouched "${@:4}" 2>"$WORK/errors") >"$WORK/report" || true
   grep -E '^(freshness|acknowledgements) ' "$WORK/report" | sed "s/^/$1 /" || cat "$WORK/errors"
 }
 
@@ -32,8 +32,9 @@ case ${PHASE:-} in
     until curl -sf -o /dev/null "$url/ready"; do kill -0 $! && sleep 0.5 || exit 1; done
     measure "sound  " 25 "${SECONDS_EACH:-30}"
     read -r _ victim _ <<<"$NOISY_PIDS"
-    (sleep 12 && kill -STOP "$victim" && sleep 2 && kill -CONT "$victim") &
-    measure stopped 3 15
+    # The driver takes some seconds to get ready, and the stop must fall among the measured ones.
+    (sleep 38 && kill -STOP "$victim" && sleep 2 && kill -CONT "$victim") &
+    measure stopped 3 15 --start-at "$(date -u -d '+30 seconds' +%FT%TZ)"
     ;;
   stolen) measure "stolen " 10 "${SECONDS_EACH:-30}" ;;
   *)
