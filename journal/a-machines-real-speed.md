@@ -99,3 +99,6 @@ What failed on the way:
 - The meter's wakings cost 0.2 of a core among 84 nodes, and 0.07 of the one core. It now rests while a process is idle and loses nothing, which leaves 0.01.
 
 Handovers were not paced. They came from false verdicts, and leads that move together stop a run once in place of several times.
+
+**Not done.** The JVM's compilers are not fitted to the cores that a node gets. A thread's priority cannot be raised again without privileges, and a method that was kept from the optimizing compiler stays so, so either would outlast the famine.
+The main job was not run at 160,000 with each node dying in turn. The outside check, on five cores that other work also used, did not get past its first loads: a partition's program took longer to arrive than the loader waits.
