@@ -54,3 +54,30 @@ The first version mirrored the `Report` rows, a thousand to a key, and compared 
 A profile for walking is not built yet, so the search knows only an interface that gives metres between positions, and the first thing behind it walks the car's roads in both directions. Lengths are whole centimetres, because the backward search must see exactly the walks that the forward one saw.
 
 An area is drawn as circles around the stops that are reached. Following the streets there would be a search without bound, for a day's reach on a country. The test that holds areas against journeys found that they disagreed on how far one may walk without any ride.
+
+## Speed
+
+All with `tools/transit-bench.py`: a million trips, 40,000 delays and 100 journeys a second, on three nodes and one service. Each row is one run, in milliseconds at p50 and p99. No checked ride had a wrong delay in any.
+
+| Build | Cores | A delay shows | A journey |
+|---|---|--:|--:|
+| Mirrored rows | 6 reserved | 66,000 and 84,000 | 46,000 and 69,000 |
+| A log of changes | 6 reserved, nearly all used | 236 and 772 | 20 and 155 |
+| And three changes to the search | 20, shared with other work | 82 and 543 | 8.9 and 45 |
+
+The last two rows differ in their cores too, so they do not show what the three changes gain, and none was timed alone. They are: a first round backward from the goal, which ends a search that could never arrive; the search back keeps to where the search forward has been in time; and runs with one timing are ordered by their least and greatest shift.
+
+Without delays a journey takes 3.5 and 6.9 ms. Under them it misses the goal of 20 ms. At that rate each course changes four times a second, so most searches sort a city's courses into convoys again. That was half of the search's CPU in a profile at 15,000 delays a second, before the last changes. Next I would move one run within its convoy when its report comes, or sort only the runs near the asked time. The main job did not run beside any of this.
+
+GraphHopper 11's transit router and Meridian each had one client that asked for journeys between random stops, without delays or a map, on a busy machine. Cells are the server's CPU for a request, in three batches.
+
+| Feed | Meridian | GraphHopper | Requests that found a journey |
+|---|--:|--:|--:|
+| Cairns, 1,339 trips | 0.6 to 1.1 ms | 73 to 83 ms | 100% and 60% |
+| One made-up city, 20,000 trips | 2.0 to 2.3 ms | 880 to 1,620 ms | 98% and 59% |
+
+That is not like for like. Without a map GraphHopper had no streets on which to walk between stops, and a search that finds nothing may be its dearest. Its batches ended after 8 s, so they had about 100 requests on Cairns and 8 to 18 on the city, against Meridian's 1,000. Its median wait was 63 to 78 ms on Cairns and 14 to 321 ms on the city; Meridian's was 0.9 and 2.3.
+
+On Cairns, 1,000 journeys on five days, with half the trips late or cancelled, equalled a connection scan that read the feed by itself, both before and after the changes to the search.
+
+On Utrecht's map, a journey between positions took 4.5 ms, and 13 ms with a drive within 3 km and geometry. Walks of 300 to 900 m were 1.7 times the straight line at the median and 3.9 times at p90, which is what the lack of footpaths costs.
