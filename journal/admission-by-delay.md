@@ -58,6 +58,7 @@ The ranges overlap, so this shows no gain either.
 - **Let 250 triggers a second through, whatever the delay.** That was twice the simulated cluster's capacity, and would be for any rule of 10 ms. The trickle now follows the tasks that fire.
 - **The trickle need not pass the count that follows the heap.** Two million timers that fell due together passed that count, and a lone write waited 6 s for them. They are in memory already, and each write is charged for its own, so the trickle now passes while tasks fire.
 - **A new leader may start with a fixed allowance for a run.** It was 65,536 triggers. A door takes that in a third of a second at the main job's largest size, so each handover could have held writes back. That was found by reckoning. A leader now has no limit until its first run shows a pace.
+- **The pace is that of the tasks that fire.** Tasks that a stream of changes wakes, and that are tried in vain, then made a backlog with a pace of zero, and no trigger passed. `DozingTest` showed it. Every turn now counts.
 - **Capacity is what a large batch gets.** Batches of 100,000 or 300,000 jobs, each awaited, did 35,000 to 37,000 a second, half of what the admitted overload did. The benchmark measures a closed loop.
 
 ## What it misses

@@ -34,7 +34,7 @@ public final class Admission {
   /**
    * What a leader has done, and has yet to do.
    *
-   * @param fired the tasks so far
+   * @param fired the tasks so far; in a free-running space, also those that were tried in vain
    * @param ready those that wait only for a processor. Others may wait for a partition that is
    *     down.
    * @param kept all that wait, and as many as would fill the chunks that do

@@ -593,6 +593,11 @@ public final class Engine {
         Math.min(reservations.nextBatchMillis(), dozers.nextBatchMillis()));
   }
 
+  /** The tasks that have been tried. Some fire without a turn, and some turns fire nothing. */
+  public long triedInAll() {
+    return Math.max(agenda.turns(), firedInAll());
+  }
+
   public long readyCount() {
     return agenda.readyCount();
   }

@@ -225,7 +225,7 @@ final class LeaderParts {
     intake.note(
         new Admission.Figures(
             isInRuns(),
-            current.firedInAll(),
+            isInRuns() ? current.firedInAll() : current.triedInAll(),
             current.readyCount(),
             backlog(),
             receivers.acceptedBytes(),

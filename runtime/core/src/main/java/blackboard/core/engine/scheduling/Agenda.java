@@ -37,6 +37,7 @@ public final class Agenda {
   private final long[] readyByRule;
   private int openStage = -1;
   private long timerMillis;
+  private long turns;
   private long latestDueMillis;
 
   /**
@@ -155,8 +156,14 @@ public final class Agenda {
     Task task = nextQueue().poll();
     if (task != null) {
       readyByRule[task.rule.index()]--;
+      turns++;
     }
     return task;
+  }
+
+  /** How many tasks have had their turn, whether or not they could fire. */
+  public long turns() {
+    return turns;
   }
 
   /** Takes out a ready task. It is quick for an old one. */
