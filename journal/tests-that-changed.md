@@ -106,3 +106,7 @@ Nobody else has read these yet.
 | `OneRegion` | It excuses reads of an open top cell by asking the plan. | It had taken a cell whose shape is not foreign to be of the top. Such shapes are now foreign, so reading a closed one fails too. |
 | `OsrmTest` | The invalid value of `stale` is `yes`, where it was `no`. | `no` has become valid. |
 | `HalfCloseTest`, the read that has waited | Its clock moves on the connection's thread. | It hung once with TLS. By reading, a request that comes with the handshake starts before its socket joins the thread, and a clock that stands still after that never shows the socket to be quiet. With that gap widened to 20 ms it now passed 40 times. |
+## A discard beside a feed
+
+`InOrderTest.aKeyFlowsAgain…` fed tuples from the moment that a discard was called, and let it drop one of them, which might come before its first page. In a new history two did, rightly.
+The feed now starts once the first page is in the log, and none of it may be dropped. Nobody else has checked this.

@@ -86,7 +86,12 @@ class InOrderTest {
     }
     script.finish();
     script.await(script.space.write(new Line(1, "", false)));
+    var replica = script.leader(script.partition(0)).replica(script.partition(0)).orElseThrow();
+    script.runFor(SECONDS);
+    long entries = replica.committedCount();
     var unparked = script.space.unpark(Optional.empty(), discards);
+    // Its first page is the next entry, and what is parked before that may be discarded too.
+    while (replica.committedCount() == entries && !unparked.isDone()) script.runFor(MILLIS);
     int fed = 0;
     while (!unparked.isDone()) {
       script.await(script.space.write(new Word(1, "n")));
@@ -96,7 +101,7 @@ class InOrderTest {
     assertThat(fed).isGreaterThan(1);
     assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
     long dropped = discards ? script.await(unparked) : 0;
-    assertThat(dropped).as("only what came before the first page").isLessThan(32);
+    assertThat(dropped).as("only what came before the first page").isEqualTo(discards ? 30 : 0);
     assertThat(texts(script))
         .containsExactly(("o".repeat(30) + "n".repeat(fed)).substring((int) dropped));
   }

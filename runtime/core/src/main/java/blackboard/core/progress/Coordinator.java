@@ -88,6 +88,11 @@ public final class Coordinator {
     return protocol.fresh(standing);
   }
 
+  /** Whether it will make this version or a later one readable without being asked again. */
+  public boolean wants(long version) {
+    return protocol.wants(version);
+  }
+
   /** Asks for the end of the work that was acknowledged so far. */
   public Goal end(CoordinatorState standing) {
     return protocol.end(standing);

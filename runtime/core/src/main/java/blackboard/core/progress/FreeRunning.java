@@ -25,6 +25,11 @@ final class FreeRunning implements SpaceProtocol {
     return new Goal.Version(standing.first().version());
   }
 
+  @Override
+  public boolean wants(long version) {
+    return version <= wantedVersion;
+  }
+
   /** A deposed leader gets no answer to a question that is yet to be asked. */
   @Override
   public Goal end(CoordinatorState standing) {

@@ -44,6 +44,11 @@ final class InRuns implements SpaceProtocol {
   }
 
   @Override
+  public boolean wants(long version) {
+    return version <= wantedRun;
+  }
+
+  @Override
   public Goal end(CoordinatorState standing) {
     return fresh(standing);
   }

@@ -14,6 +14,9 @@ sealed interface SpaceProtocol permits FreeRunning, InRuns {
    */
   Goal fresh(CoordinatorState standing);
 
+  /** Whether {@link #fresh} has asked for this version or a later one. */
+  boolean wants(long version);
+
   /** Asks for the end of the work that was acknowledged so far. */
   Goal end(CoordinatorState standing);
 
