@@ -7,3 +7,5 @@
 - **Cost.** While a share of the partitions lack their majority, that share of new keyed calls to healthy partitions waits too. Nothing changes while every partition has a majority, or in a space with runs.
   The search of all partitions went, and with it a known issue about the 16 minutes after a deploy. The commit "Have a new idempotency key wait for its home" holds both designs.
 - **Tests.** `KeysWithoutHomeTest.aKeyThatOnlyLostPartitionsKnowIsNotUsedAgain`. That class used to demand that new keys go on, and now demands it only of repeats.
+- **Second thoughts.** A second reader, a model, found the proof sound only if a majority of nodes may be down; see [its verdict](../tests-that-changed.md). The wait was kept. It costs time where the other choice gave a wrong answer, and the design that has neither makes every keyed call write to most nodes.
+  It stops workers that repeat a lease under its key, so the manual and `worker.py` now lease without one.
