@@ -87,3 +87,55 @@ The load took 443 s. When all 57 services then filled their caches at once, node
 
 Since then the space has got [a subtree in a partition and a level in a tier](a-layout-for-each-graph.md), and tiers that work ahead. Leads follow stolen time, services follow fewer partitions, patches are smaller and cells are repaired faster.
 A model gives that 620 ms, and knows nothing of the first table. What do they gain together at full size, and what is the longest part now? And do whole subtrees fill the nodes evenly enough?
+
+## The second table
+
+6b2ec91d, with the commits "Let Meridian's cells start when their children are done" and "Eliminate every cell in a square", on `generated:2000000000:59`. The size and rates were the same, **but for 420 s,** since the load had taken 15 minutes.
+There were 48 nodes, in case subtrees filled them unevenly, and 51 services in 17 regions, all with huge pages. One node died at 121 s and another joined at 241. No request failed. CHECKED2
+
+**The two tables cannot be compared figure for figure.** These machines had an older processor (AMD family 25, against 26), and their hosts took 14% of the nodes' and services' time, against 7% and 6%. So the gain of the changes is not known.
+
+A tier's time counts from the end of the one before, so a machine that worked ahead has a negative one. The last minute had no great stall, and its means are given too.
+
+| Phase | Machines | Half | 90% | Last | In the last minute | Computing | Sending | Disk | Waiting: a core | its input | others | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Until the run is cut | | | | 266 | 133 | | | | | | 100% | Runs keep 1.25 times the slowest tier apart. |
+| The door | 2 | 7 | 112 | 112 | 74 | 20% | 23% | 1% | 5% | 4% | 47% | One partition has all the work. |
+| Levels 0 to 5 | 29 | 122 | 246 | 345 | 173 | 25% | 6% | 0% | 12% | 6% | 50% | Busy cores 56%, stolen time 14%, slower tasks 14% |
+| Level 6 | 21 | -13 | 48 | 96 | 61 | 7% | 7% | 0% | 2% | 4% | 79% | More work 45%, its commit 19% |
+| Level 7 | 16 | -36 | 67 | 132 | 70 | 6% | 7% | 0% | 3% | 3% | 81% | More work 31%, its commit 29% |
+| Level 8 | 10 | -19 | 89 | 142 | 106 | 15% | 7% | 0% | 3% | 3% | 72% | More work 76% |
+| Level 9 | 5 | 72 | 199 | 199 | 127 | 24% | 10% | 0% | 6% | 5% | 55% | Slower tasks 43%, busy cores 22% |
+| Level 10 | 2 | 38 | 156 | 156 | 119 | 46% | 14% | 0% | 7% | 4% | 28% | Slower tasks 51%, more work 30% |
+| Level 11 | 2 | 5 | 154 | 154 | 115 | 29% | 11% | 0% | 5% | 5% | 48% | One of them has the root. |
+| Reports, and lines for a tier | | | | 66 | 42 | | | | | | | |
+| Services show the run | 51 | 111 | 134 | 214 | 187 | | | | | | | Stolen time 95%. The first 62 ms are the announcement. |
+| **Freshness, the mean** | | | | **1,882** | **1,207** | | | | | | | **The limit is again about 110,** for 10.1 core-seconds on 240 cores. |
+
+| Single requests | Typical | Slowest 1% | Worst | Limit | The slowest 1% |
+|---|--:|--:|--:|--:|---|
+| Freshness | 1,458 | 9,568 | 14,615 | 110 | One node's slow tasks, from 51 s to 70. The last minute had 1,157 and 2,146. |
+| Acknowledgements | 50 | 352 | 5,734 | 6 | Not traced. |
+| Lookups between pairs | 8.9 | 553 | 11,665 | 2.1 | 97% left their driver over 10 ms late, and 89% while its machine was losing a fifth. |
+
+Every limit on delay was missed in both runs, and the median freshness is far from the aim of 650 ms.
+
+### What stands in the way
+
+1. **Leads go to nodes whose code is cold.** One node computed for 700 to 1,700 ms in stages that usually take 100, for 20 s, and caused 31% of the wide stages' tail. Three others had a stage like that in the first 47 s, and more came at 351.
+   It looks just like the joiner, so they had probably led nothing of that kind during the load's trial traffic; compiling was not traced on them. Leads that follow stolen time make this common: there were 13,807 handovers in the cluster's 31 minutes,
+   many from a fault, since mended, that called idle machines slow. A follower needs real work to practise on, such as a copy of its leader's last input.
+2. **A wide cell has one core.** In the last minute the longest shares computed for 572 ms in all, of which levels 8 to 11 had 366. Smaller runs still gain little: 501 ms at 62,000 updates, and 619 at 102,000.
+   Working ahead lets half of the machines of levels 6 to 8 finish before their tier opens, but the largest cells wait for each other all the same.
+3. **The last service** adds 190 to 210 ms. That is 60 for the announcement, 10 for a usual step, and most of the rest for the one whose machine is losing most.
+4. **Leads pile up.** Only 29 of the 48 nodes led subtrees in the mean run. In the last minute, the last partition of levels 0 to 5 waited 80 ms for a core and computed for 63.
+5. **One door** took 74 ms a run in the last minute, and acknowledgements were no quicker than with three.
+6. **The drivers need quiet machines** before the lookups' limit can be judged. Where neither end was losing a tenth, the p99 was 21 ms in the first run and 22 in this.
+
+### Also learnt
+
+- The fullest node held 4,377 MB, an eighth over the mean, so 42 nodes would have done.
+- Loaders saved cells a fifth as fast as before, at 9 MB a second each, while they and the nodes idled. Each was writing to one subtree's partition, with one request in flight.
+- **A joiner now makes do with its first leads for 10 s,** if they are busy (`FirstLeads`). This one led a single partition until it was warm, and stalled one stage for 2.8 s and two for under 1 s, where the first had six of 0.6 to 1.9 s.
+  The worst freshness after the join was 6.7 s against 8.8. That is one run each on unlike machines, and no cure: the first stage waited 1.2 s before its first batch, and computed for 0.9.
+- The start script took only nodes that were `up` for present. Idle virtual machines were `slow`, so it waited for five minutes. No rehearsal on one machine could have shown that.
