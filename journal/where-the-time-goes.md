@@ -122,9 +122,9 @@ Every limit on delay was missed in both runs, and the median freshness is far fr
 
 ### What stands in the way
 
-1. **Leads go to nodes whose code is cold.** One node computed for 700 to 1,700 ms in stages that usually take 100, for 20 s, and caused 31% of the wide stages' tail. Three others had a stage like that in the first 47 s, and more came at 351.
+1. **Leads go to nodes whose code is cold.** One node computed for 700 to 1,700 ms in stages that usually take 100, for 15 s, and caused 31% of the wide stages' tail. Three others had a stage like that in the first 47 s, and more came at 351.
    It looks just like the joiner, so they had probably led nothing of that kind during the load's trial traffic; compiling was not traced on them. Leads that follow stolen time make this common: there were 13,807 handovers in the cluster's 31 minutes,
-   many from a fault, since mended, that called idle machines slow. A follower needs real work to practise on, such as a copy of its leader's last input.
+   probably many of them from a fault, since mended, that called idle machines slow. A follower needs real work to practise on, such as a copy of its leader's last input.
 2. **A wide cell has one core.** In the last minute the longest shares computed for 572 ms in all, of which levels 8 to 11 had 366. Smaller runs still gain little: 501 ms at 62,000 updates, and 619 at 102,000.
    Working ahead lets half of the machines of levels 6 to 8 finish before their tier opens, but the largest cells wait for each other all the same.
 3. **The last service** adds 190 to 210 ms. That is 60 for the announcement, 10 for a usual step, and most of the rest for the one whose machine is losing most.
