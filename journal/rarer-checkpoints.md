@@ -22,6 +22,9 @@ In `StorageTest`, with a log that grows at a quarter of the checkpoints' full ra
 
 There all groups are small enough to write at once, which holds up to one state more than a real node does.
 
+**A wrong first form** wrote each checkpoint at that low rate. Its frozen state was then held eight times as long, which `SlowCheckpointTest` caught.
+Each now goes at a quarter of the full rate or more, as before, and the next waits until the average is met.
+
 ## The second sync
 
 Since [the mark is synced before each acknowledgement](a-verdict-that-lasts.md), one comparison had the acknowledgements' p99 at 119 ms for 85, with the same median.

@@ -18,6 +18,9 @@ final class ImageWriter {
   /** Of the full rate. At this a light load keeps its log short. */
   private static final double LEAST_SHARE = 1.0 / 32;
 
+  /** An image holds memory while it is written. A lower share comes from rests between them. */
+  private static final double LEAST_SHARE_OF_ONE = 0.25;
+
   private static final int STEEPNESS = 8;
 
   /** Past this, the log grows faster than checkpoints at any set rate let it be trimmed. */
@@ -34,17 +37,22 @@ final class ImageWriter {
   private long nextWriteNanos;
   private long underWayBytes;
   private double urgency = 1;
+  private long pacedNanos;
+
+  /** What has been written beyond the share. No checkpoint begins until that is made up for. */
+  private double aheadBytes;
 
   ImageWriter(Network loop, Chores chores, long bytesPerSecond) {
     this.loop = loop;
     this.chores = chores;
     this.bytesPerSecond = bytesPerSecond;
     this.nextWriteNanos = loop.nanos();
+    this.pacedNanos = loop.nanos();
   }
 
   /** How many more bytes of checkpoints to start now. A frozen image holds memory as it waits. */
   long roomBytes(long diskBytes) {
-    return Math.clamp(diskBytes, 1, MAX_AT_ONCE_BYTES) - underWayBytes;
+    return aheadBytes > 0 ? 0 : Math.clamp(diskBytes, 1, MAX_AT_ONCE_BYTES) - underWayBytes;
   }
 
   static long costBytes(long sizeBytes) {
@@ -62,6 +70,11 @@ final class ImageWriter {
   /** Sets how much of its budget the log has used. Well above 1, there is no limit to the rate. */
   void pace(double newUrgency) {
     urgency = newUrgency;
+    long now = loop.nanos();
+    double share = shareOfRate(urgency);
+    double allowedBytes = share * bytesPerSecond * (now - pacedNanos) / 1e9;
+    aheadBytes = share < LEAST_SHARE_OF_ONE ? Math.max(0, aheadBytes - allowedBytes) : 0;
+    pacedNanos = now;
   }
 
   Copy write(Image image, CheckpointWriter target, Consumer<Boolean> done) {
@@ -148,7 +161,8 @@ final class ImageWriter {
         return;
       }
       long now = loop.nanos();
-      double rate = bytesPerSecond * shareOfRate(urgency);
+      double rate = bytesPerSecond * Math.max(shareOfRate(urgency), LEAST_SHARE_OF_ONE);
+      aheadBytes += stepBytes;
       long costNanos = urgency > UNLIMITED_URGENCY ? 0 : (long) (stepBytes * 1e9 / rate);
       // The piece's own time counts towards its share.
       nextWriteNanos = now + Math.max(nextWriteNanos - now + costNanos, 0);
