@@ -60,7 +60,7 @@ Once the load had ended, a closure showed after 15.8 ms at the median of 50, and
 At 40,000 updates a second most of the nodes' time still went on repairing the same upper cells four times a second. A longer pace saves that, but at 200,000 a run takes half a second, and the same pace would miss the limit of 1 s.
 
 A row waits for its run and then for that to end. So the pace now keeps *the sum* within twice the program's figure: a run that takes longer than the pace shortens the wait by its excess, down to half.
-For that, runs that overlap are timed too. Short runs are two lengths apart, rising to four, since little is saved there. Meridian's figure rose from 250 to 400 ms.
+For that, runs that overlap are timed too. Short runs are two lengths apart, rising to four, since little is saved there. With a pace of 400 ms against the old rule's 250:
 
 | The last run took, ms | 10 | 50 | 100 to 400 | 500 | 600 or more |
 |---|--:|--:|--:|--:|--:|
@@ -68,3 +68,5 @@ For that, runs that overlap are timed too. Short runs are two lengths apart, ris
 | It now begins after | 22 | 150 | 400 | 300 | 200 |
 
 A second figure in the API, for the freshness that is wanted, would have let the pace be 500 ms at 40,000. It was not built, for about a tenth of the nodes' time.
+
+**Meridian's pace went to 400 ms, and back to 250.** It saved 12 to 15% of the tasks, but [both runs at 200,000](what-an-update-still-costs.md) missed the limits, for a reason that was not found.

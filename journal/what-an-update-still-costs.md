@@ -1,7 +1,7 @@
 # What an update still costs
 
-The aim was 22 µs, from 41. **It is missed: an update costs 33 to 35.** This compares one build with and without [patches in columns](patches-in-columns.md), [squares](repairs-in-a-square.md),
-[rarer checkpoints](rarer-checkpoints.md) and [the longer pace](paced-runs.md#a-pace-that-follows-the-load).
+The aim was 22 µs, from 41. **It is missed: an update cost 33 to 35 at best.** This compares one build with and without [patches in columns](patches-in-columns.md), [squares](repairs-in-a-square.md),
+[rarer checkpoints](rarer-checkpoints.md) and [a pace of 400 ms](paced-runs.md#a-pace-that-follows-the-load), which has since been withdrawn.
 
 ## At 200,000 updates a second
 
@@ -28,7 +28,22 @@ The parts are from async-profiler, attached for 15 s near each run's end. The fl
 | Freshness p99 | 528, 860 | **1,196, 1,425** | |
 | Acknowledgement p99 | 65, 120 | **176, 203** | |
 
-**Both runs with the changes missed both limits, and had worse tails than either without.** TAILS
+**Both runs with the changes missed both limits, and had worse tails than either without.** The cause was not found, and no run separates the four changes.
+
+| Suspect | Evidence | What was done |
+|---|---|---|
+| The pace of 400 ms | It explains the medians, and leaves less room for any stall. | **It is 250 again,** so today's cost is above these figures. They had 0.23 tasks for each update, against 0.26. |
+| Checkpoints that were written slowly, and so held their states long | Those runs had [the first form](rarer-checkpoints.md#checkpoints). | Mended, but not measured again. |
+| The log, which was growing into new files throughout | None | Nothing |
+| Compiling, or attaching the profiler | The compilers took twice as long. But in a run on 10 million edges an attach showed no spike. | Nothing |
+
+That smaller run had 140,000 updates a second on shared cores. In 46 of its 52 seconds, freshness p99 was 600 to 920 ms and acknowledgements' under 75. The other six were one stall, of up to 2.2 s, beside a build.
+
+## Restarting
+
+All three nodes were killed at once, and timed until a fresh lookup was answered. The old checkpoints took 10 s on 50 million edges, with a log of 0.64 times the state.
+On 10 million edges and shared cores, a log of 1.8 times the state took 10 s too, of which 8 passed before the nodes were up. **The longer log was not timed at 50 million.**
+It is 1.3 GB more for each node. At a follower's 1.3 µs an update, replaying all of that would take about 6 core-seconds (estimated).
 
 ## At 40,000
 
