@@ -35,6 +35,9 @@ If a limited run was a quarter smaller and did a fifth less in a second, shrinki
 The offers were 2, 5 and 10 times what a closed loop had carried in the cluster's first 35 s. The nodes were still compiling then, so against what they saved later the largest offers are 6, 8 and 5 times. "Usual" comes from the first calm phase, and is as generous: its p95 was 0.5, 2.0 and 1.8 s.
 A job took 0.3 to 0.6 s in calm phases, and 0.6 to 1.4 s in runs. The quiet space lost nothing. In the second row three writes were refused in the first calm phase, during a stall that was not traced.
 
+A last run fixed the capacity at 65,000, with bursts of 20 s at a true 2, 5 and 10 times that. The free-running space saved 92%, 108% and 116% of what a closed loop carried afterwards, and no write in part.
+The build before admission had not ended the same run after 6 minutes, where this one took under 4, so it gave no figures.
+
 | Other checks, once each | Result |
 |---|---|
 | The burst that 0.6.0 never got over: 15 s at 250,000 jobs a second, on nodes that had run for 20 s | It saved 36,000 a second in whole writes, and one write in part. A job took 0.27 s at the median in the next 15 s. |
@@ -64,7 +67,7 @@ The ranges overlap, so this shows no gain either.
 ## What it misses
 
 - Most refusals come within a few milliseconds, but some only after half the timeout. Jobs that were let in together end together, so room comes in waves, and a write that looked hopeful can miss one. The median was under 5 ms in eight bursts of nine, and the p95 always 1 s.
-- The same waves refuse up to 35 writes, which is 2 s of them, after the load has dropped.
+- The same waves refuse up to 38 writes, which is 2 s of them, after the load has dropped.
 - A write that sets out before the first leader has said that it is behind can still be saved in part, if its timeout is under 5 s.
 - Heaps of 8 GB, the main job at its full size, and Meridian at ten times its capacity were not measured.
 - A slow later tier is not seen. An outside test by a model put a rule of 30 µs in tier 1, wrote to tier 0 for 30 s, and waited 66 s for the end; with the rule in tier 0 it took 1 s. The field that carries a jam to its senders could carry a tier's lag too.
