@@ -34,7 +34,7 @@ A second reader, a model, found that slightly weaker. It was tightened as advise
 
 A node was removed, joined again under the same id, and then got back the folder of its removed self, which ended it for good. The simulated operator only drained it, as it does any returner.
 A group that had also lost another node and its power then waited, and said to use `cluster remove`, which the operator never did. It now removes such a node, as it already did one that had returned under a new id.
-No check changed. Nobody else has read this yet.
+No check changed. A second reader, a model, found it sound: it is what the cluster tells a real operator to do.
 
 ## After 0.6.0
 
@@ -88,7 +88,7 @@ A second reader, a model, found the first change below stricter, since it assert
 
 ## One program for all layouts
 
-Nobody else has checked these.
+A second reader, a model, read three of these. `GatedSwitchTest` and `TieredIndexTest` are as strict. `FailuresAtASwitchTest` is weaker for spaces of 0.6.0, and should get its paired tiers back.
 
 | Test | What changed |
 |---|---|
@@ -106,6 +106,7 @@ Nobody else has read these yet.
 | `OneRegion` | It excuses reads of an open top cell by asking the plan. | It had taken a cell whose shape is not foreign to be of the top. Such shapes are now foreign, so reading a closed one fails too. |
 | `OsrmTest` | The invalid value of `stale` is `yes`, where it was `no`. | `no` has become valid. |
 | `HalfCloseTest`, the read that has waited | Its clock moves on the connection's thread. | It hung once with TLS. By reading, a request that comes with the handshake starts before its socket joins the thread, and a clock that stands still after that never shows the socket to be quiet. With that gap widened to 20 ms it now passed 40 times. |
+
 ## A discard beside a feed
 
 `InOrderTest.aKeyFlowsAgain…` fed tuples from the moment that a discard was called, and let it drop one of them, which might come before its first page. In a new history two did, rightly.
