@@ -102,3 +102,6 @@ Handovers were not paced. They came from false verdicts, and leads that move tog
 
 **Not done.** The JVM's compilers are not fitted to the cores that a node gets. A thread's priority cannot be raised again without privileges, and a method that was kept from the optimizing compiler stays so, so either would outlast the famine.
 The main job was not run at 160,000 with each node dying in turn. The outside check, on five cores that other work also used, did not get past its first loads: a partition's program took longer to arrive than the loader waits.
+On five cores of its own it ran for 450 s and was cut off before its verdicts, so `progress` is unproven. Nodes called themselves slow 4 times, where 0.6.0's had 24 in a run of another length, and the aim is 2. The cluster was healthy again only 164 s after a kill.
+
+**A silent node on a sound cluster.** One node of six was stopped for 2 s, at 20,000 updates a second on a million edges. The worst freshness was 655, 481 and 594 ms before all this, and 590, 582 and 610 after.
