@@ -139,9 +139,14 @@ public final class Admission {
     return Math.min(workload.room(), spareTasks);
   }
 
-  /** Whether even a write that has begun must wait with its triggers. */
-  public boolean refusesTriggers() {
-    return (spareTasks < 0 || workload.excessMillis() > REFUSING_MILLIS) && trickle.triggers() == 0;
+  /**
+   * Whether even a write that has begun must wait with its triggers. Without memory for them it may
+   * not overdraw the trickle, or their own tries would pay for the next write.
+   */
+  public boolean refuses(int triggers) {
+    return spareTasks < 0
+        ? trickle.triggers() < triggers
+        : workload.excessMillis() > REFUSING_MILLIS && trickle.triggers() == 0;
   }
 
   /** When there may be room again. */

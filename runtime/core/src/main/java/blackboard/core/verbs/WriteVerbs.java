@@ -23,7 +23,7 @@ record WriteVerbs(
     int triggers = engine.schema().countTriggers(write.tuples());
     if (engine.schema().inRuns()
         ? !inbox.hasRoomForWrites(engine)
-        : triggers > 0 && limit.admission().refusesTriggers()) {
+        : triggers > 0 && limit.admission().refuses(triggers)) {
       throw limit.refusal(editor.busy());
     }
     List<Parcel> parcels = ownParcels(engine, write.tuples());
