@@ -1,5 +1,6 @@
 package blackboard.node;
 
+import blackboard.node.program.ProtectionCommand;
 import blackboard.cli.Conventions;
 import blackboard.net.Address;
 import blackboard.net.NameCache;
@@ -43,6 +44,8 @@ public final class Main {
           RuleCommand.Pause.class,
           RuleCommand.Resume.class,
           DropCommand.class,
+          ProtectionCommand.Protect.class,
+          ProtectionCommand.Unprotect.class,
           DataCommands.Write.class,
           DataCommands.Read.class,
           DataCommands.Count.class,

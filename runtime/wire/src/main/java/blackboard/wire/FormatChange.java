@@ -68,6 +68,11 @@ public enum FormatChange {
   ELIMINATION_KERNEL(7),
   /** A wait whose time is up is told its goal, and a repeat may keep that. */
   KEPT_GOALS(7),
+
+  /** The map says which spaces may not be dropped. */
+  PROTECTED_SPACES(7),
+  /** A restored space's runs may end without the timers that it has paused. */
+  RUNS_PAST_PAUSED_TIMERS(7),
   ;
 
   private final int level;

@@ -1,5 +1,8 @@
 package blackboard.sim;
 
+import blackboard.wire.control.ControlRequest;
+import blackboard.client.deploy.Dropping;
+import blackboard.client.backup.BackupFile;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -251,6 +254,49 @@ class RestoreTest {
     assertThat(script.await(copy.count(Match.of(Alarm.class)))).isEqualTo(1);
     script.runFor(15 * SECONDS);
     assertThat(script.await(copy.count(Match.of(Alarm.class)))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedCopyCanBeReadLongAfterItsTimersFellDue(boolean inRuns) {
+    start(inRuns);
+    script.await(script.space.write(new Alarm(1)));
+    script.runFor(95 * SECONDS);
+    var file = new BackupFile.Reader(new ByteArrayInputStream(backUp()), "the backup");
+    var wishes = new Restore.Wishes(Optional.of("copy"), OptionalInt.empty(), OptionalInt.empty());
+    script.await(Restore.from(client, file, wishes.paused()));
+    AsyncSpace copy = script.await(client.space("copy"));
+    script.runFor(20 * SECONDS);
+    script.leader(new Group(copy.spec().id(), 0)).kill();
+    assertThat(script.await(script.clients.insist(() -> copy.count(Match.of(Alarm.class)))))
+        .isOne();
+
+    for (String rule : copy.spec().pausedRules()) {
+      script.await(
+          script.clients.pause(copy.storedSpec(), rule, false).thenCompose(client::awaitRevision));
+    }
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(copy.count(Match.of(Alarm.class)))).isZero();
+    assertThat(script.await(client.spec("copy")).passesPausedTimers()).isFalse();
+  }
+
+  @Test
+  void aProtectedSpaceOutlivesEveryKindOfDropAlsoAfterADeployAndARestart() {
+    start(false);
+    int id = script.spec.id();
+    script.await(script.clients.change(new ControlRequest.Protect(1, id, true)));
+    deploy(script.space, new Shop(false, false));
+    script.cluster.nodes().stream().limit(3).forEach(SimNode::kill);
+    script.cluster.nodes().stream().limit(3).forEach(SimNode::start);
+    script.rest();
+
+    assertThat(failureOf(Dropping.of(client, "test", true))).hasMessageContaining("is protected");
+    assertThat(failureOf(script.clients.change(new ControlRequest.DropSpace(2, id))))
+        .hasMessageContaining("is protected");
+    assertThat(namesInMap()).containsExactly("test");
+
+    script.await(script.clients.change(new ControlRequest.Protect(3, id, false)));
+    assertThat(script.await(Dropping.of(client, "test", false)).spaces()).isEmpty();
   }
 
   @ParameterizedTest

@@ -124,6 +124,7 @@ public final class Needs {
       case ControlRequest.Revise it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.RetireSpace it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.DropSpace it -> new ById(Need.ADMIN, it.space());
+      case ControlRequest.Protect it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.Attend it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.GetReceipt _ -> anywhere(Need.ANY_ADMIN);
       case ControlRequest.Drain _,

@@ -110,6 +110,8 @@ final class Audit {
       case ControlRequest.DropSpace it ->
           (map.space(it.space()).isPresent() ? "drops " : "frees the name of ")
               + space(it.space(), map);
+      case ControlRequest.Protect it ->
+          (it.isProtected() ? "protects " : "ends the protection of ") + space(it.space(), map);
       case ControlRequest.Drain it ->
           (it.draining() ? "drains nodes " : "stops draining nodes ") + it.nodes();
       case ControlRequest.Remove it -> "removes nodes " + it.nodes();

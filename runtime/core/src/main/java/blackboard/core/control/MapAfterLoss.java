@@ -32,7 +32,7 @@ final class MapAfterLoss {
         known.members(),
         known.control(),
         known.spaces().stream()
-            .map(it -> new ClusterMap.Space(revised(it.spec(), leaps), it.partitions()))
+            .map(it -> it.withSpec(revised(it.spec(), leaps)))
             .toList(),
         known.lastSpace() + leaps * SPACES,
         new Roll(
@@ -60,7 +60,7 @@ final class MapAfterLoss {
         spec.revision() + leaps * SpaceSpec.LEAP,
         spec.program(),
         spec.layout(),
-        spec.pausedRules());
+        spec.pausedRules(), spec.passesPausedTimers());
   }
 
   /** A lost space may have had any name. */

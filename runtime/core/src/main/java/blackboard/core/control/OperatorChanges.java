@@ -59,7 +59,7 @@ public final class OperatorChanges {
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
         if (draft.map().roll().remains().stream().noneMatch(it -> it.space() == drop.space())) {
-          SpaceSpec spec = spec(draft.map(), drop.space());
+          SpaceSpec spec = droppable(draft.map(), drop.space());
           spendVersions(spec, draft);
           TokenChanges.spaceDropped(spec.name(), draft);
         }
@@ -76,6 +76,7 @@ public final class OperatorChanges {
         draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(space, replicas)));
         yield done(draft);
       }
+      case ControlRequest.Protect protect -> protect(protect, draft);
       case ControlRequest.RetireSpace retire -> retire(retire, draft);
       case ControlRequest.Revise(long _, int space) -> {
         SpaceSpec old = spec(draft.map(), space);
@@ -140,7 +141,8 @@ public final class OperatorChanges {
             1,
             jar.program(),
             create.layout(),
-            create.pausedRules());
+            create.pausedRules(),
+            create.passesPausedTimers());
     draft.edit(new MapDelta.AddSpace(new ClusterMap.Space(spec, ring.place(partitions))));
     if (create.replicas() != ClusterMap.USUAL_REPLICAS) {
       draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(spec.id(), create.replicas())));
@@ -203,10 +205,31 @@ public final class OperatorChanges {
     }
   }
 
+  private static Outcome protect(ControlRequest.Protect protect, MapDraft draft)
+      throws ControlRefusal {
+    if (!draft.map().level().has(FormatChange.PROTECTED_SPACES)
+        || spec(draft.map(), protect.space()).isRestoring()) {
+      throw new ControlRefusal(Why.INVALID, "the space cannot be protected yet");
+    }
+    draft.edit(new MapDelta.Protect(protect.space(), protect.isProtected()));
+    return done(draft);
+  }
+
+  private static SpaceSpec droppable(ClusterMap map, int space) throws ControlRefusal {
+    SpaceSpec spec = spec(map, space);
+    if (map.space(space).orElseThrow().isProtected()) {
+      throw new ControlRefusal(
+          Why.INVALID,
+          "the space %s is protected; to drop it, first run 'blackboard unprotect --space %s'"
+              .formatted(spec.name(), spec.name()));
+    }
+    return spec;
+  }
+
   private static Outcome retire(ControlRequest.RetireSpace retire, MapDraft draft)
       throws ControlRefusal {
     int space = retire.space();
-    SpaceSpec spec = spec(draft.map(), space);
+    SpaceSpec spec = droppable(draft.map(), space);
     String name = spec.name();
     if (spec.revision() > retire.lastRevision()) {
       throw new ControlRefusal(
@@ -330,7 +353,8 @@ public final class OperatorChanges {
             old.revision() + 1,
             program,
             layout,
-            pausedRules);
+            pausedRules,
+            old.passesPausedTimers() && !pausedRules.isEmpty());
     draft.edit(new MapDelta.ReviseSpace(spec));
     return new ControlReply.Deployed(spec, draft.version());
   }

@@ -574,6 +574,11 @@ public final class Engine {
     return matcher.paused.any();
   }
 
+  /** Lets runs end without the tasks of timed rules that are paused. */
+  public void passPausedTimers() {
+    matcher.paused.ignoreTimers();
+  }
+
   /** Moves the timers that wait for an instant, after the wall clock has been stepped. */
   public void followWallClock() {
     if (plan.schema.rules().stream().anyMatch(rule -> rule.epochMillis() != null)) {

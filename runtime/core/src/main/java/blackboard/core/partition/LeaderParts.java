@@ -170,6 +170,7 @@ final class LeaderParts {
     List<String> pausedRules = code.spec().pauses().rules();
     engineRevision = code.spec().revision();
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
+    if (code.spec().passesPausedTimers()) next.passPausedTimers();
     engine = next;
     predictor = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;
     context.revision = engineRevision;

@@ -74,6 +74,11 @@ public final class BackupCommands {
         description = "Whether the tokens of a dropped space of that name hold for this one.")
     private @Nullable Boolean keepsTokens;
 
+    @Option(
+        names = "--paused",
+        description = "Keep rules and timers from changing it, until 'blackboard resume --all'.")
+    private boolean isPaused;
+
     @Parameters(paramLabel = "FILE", description = "From 'blackboard backup'.")
     private Path file;
 
@@ -88,6 +93,7 @@ public final class BackupCommands {
                 given(partitions),
                 given(replicas),
                 Optional.ofNullable(keepsTokens),
+                isPaused,
                 command.commandLine().getErr()::println);
         return report(command, Restore.from(file, connection, wishes));
       }

@@ -3,32 +3,63 @@ package blackboard.node.program;
 import blackboard.client.Blackboard;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Pauses or resumes one rule. */
+/** Pauses or resumes rules. */
 public abstract sealed class RuleCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Mixin private SpaceOption space = new SpaceOption();
 
-  @Parameters(paramLabel = "RULE", description = "The rule's name.")
-  private String rule = "";
-
   @Override
   public void run() {
-    boolean paused = this instanceof Pause;
     try (Blackboard connection = cluster.connect()) {
-      connection.pauseRule(space.name(), rule, paused);
-      System.out.printf(
-          "rule \"%s\" of %s is %s%n", rule, space.name(), paused ? "paused" : "running");
+      System.out.println(change(connection, space.name()));
     }
   }
 
-  @Command(name = "pause", description = "Stops a rule from firing. Its triggers wait.")
-  public static final class Pause extends RuleCommand {}
+  /** Returns what to tell the operator. */
+  abstract String change(Blackboard connection, String space);
 
+  /** {@code blackboard pause}. */
+  @Command(name = "pause", description = "Stops a rule from firing. Its triggers wait.")
+  public static final class Pause extends RuleCommand {
+    @Parameters(paramLabel = "RULE", description = "The rule's name.")
+    private String rule = "";
+
+    @Override
+    String change(Blackboard connection, String space) {
+      connection.pauseRule(space, rule, true);
+      return "rule \"%s\" of %s is paused".formatted(rule, space);
+    }
+  }
+
+  /** {@code blackboard resume}. */
   @Command(name = "resume", description = "Lets a paused rule fire again.")
-  public static final class Resume extends RuleCommand {}
+  public static final class Resume extends RuleCommand {
+    @ArgGroup(multiplicity = "1")
+    private Choice choice = new Choice();
+
+    static final class Choice {
+      @Parameters(paramLabel = "RULE", description = "The rule's name.")
+      String rule = "";
+
+      @Option(names = "--all", description = "Every rule that is paused.")
+      boolean isAll;
+    }
+
+    @Override
+    String change(Blackboard connection, String space) {
+      if (choice.isAll) {
+        connection.resumeAll(space);
+        return "all rules of %s are running".formatted(space);
+      }
+      connection.pauseRule(space, choice.rule, false);
+      return "rule \"%s\" of %s is running".formatted(choice.rule, space);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package blackboard.node.program;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
@@ -29,6 +30,7 @@ public final class SpacesCommand implements Runnable {
       int revision,
       boolean runs,
       boolean traced,
+      @JsonProperty("protected") boolean isProtected,
       List<String> types,
       List<String> paused,
       List<Integer> history) {}
@@ -53,14 +55,14 @@ public final class SpacesCommand implements Runnable {
 
   private static Optional<Listed> describeIfAllowed(SpaceInfo spec, Blackboard connection) {
     try {
-      return Optional.of(describe(spec, connection.history(spec.name())));
+      return Optional.of(describe(spec, connection.isProtected(spec.name()), connection.history(spec.name())));
     } catch (BlackboardException.Refused refused) {
       if (refused.reason() != BlackboardException.Reason.FORBIDDEN) throw refused;
       return Optional.empty();
     }
   }
 
-  private static Listed describe(SpaceInfo spec, List<SpaceInfo> history) {
+  private static Listed describe(SpaceInfo spec, boolean isProtected, List<SpaceInfo> history) {
     Layout layout = Layout.decode(spec.layout());
     return new Listed(
         spec.name(),
@@ -68,6 +70,7 @@ public final class SpacesCommand implements Runnable {
         spec.revision(),
         layout.inRuns(),
         spec.traced(),
+        isProtected,
         layout.types().stream().map(SpacesCommand::describe).toList(),
         spec.pausedRules(),
         history.stream().map(SpaceInfo::revision).toList());
@@ -82,12 +85,13 @@ public final class SpacesCommand implements Runnable {
 
   private static void print(Listed space) {
     System.out.printf(
-        "%s: revision %d, %d partitions%s%s%n",
+        "%s: revision %d, %d partitions%s%s%s%n",
         space.name(),
         space.revision(),
         space.partitions(),
         space.runs() ? ", in runs" : "",
-        space.traced() ? ", traced" : "");
+        space.traced() ? ", traced" : "",
+        space.isProtected() ? ", protected" : "");
     space.types().forEach(type -> System.out.println("  " + type));
     space.paused().forEach(rule -> System.out.println("  paused: " + rule));
     if (space.history().size() > 1) {

@@ -219,8 +219,12 @@ class AccessTest {
     command("other", "spaces", "");
     command("other", "access list", "");
     command("read", "backup --space shop " + folder.resolve("backup"), "");
-    command("admin", "restore --space copy " + folder.resolve("backup"), "");
+    command("admin", "restore --paused --space copy " + folder.resolve("backup"), "");
     command("read", "count Note --space copy", "");
+    command("admin", "protect --space copy", "");
+    command("admin", "drop --force --space copy", "is protected");
+    command("admin", "unprotect --space copy", "");
+    command("admin", "resume --all --space copy", "");
     command("admin", "drop --space copy", "");
     command("all", "cluster drain --cancel 2", "");
     command("all", "cluster remove 2", "is running");

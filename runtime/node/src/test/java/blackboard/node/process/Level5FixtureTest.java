@@ -111,6 +111,7 @@ class Level5FixtureTest {
             OptionalInt.empty(),
             OptionalInt.empty(),
             Optional.empty(),
+            false,
             caveats::add);
     try (Embedded embedded = Embedded.start()) {
       Restore.from(folder.resolve("backup"), embedded.client(), wishes);

@@ -48,4 +48,7 @@ public record MapDelta(long version, List<Edit> edits) {
 
   @Since(5)
   public record RevokeToken(String name) implements Edit {}
+
+  @Since(7)
+  public record Protect(int space, boolean isProtected) implements Edit {}
 }

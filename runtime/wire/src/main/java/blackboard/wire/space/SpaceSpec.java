@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import blackboard.wire.codec.Since;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  * @param layout the encoded {@code Layout}: the ids and fields of its tuple types
  * @param firstVersion 0, unless it goes on from a backup, or above a dropped space of its name
  * @param pausedRules the stored form of its {@link #pauses}
+ * @param passesPausedTimers whether runs end without the tasks of paused timed rules. It is so from
+ *     a paused restore until no rule is paused.
  */
 public record SpaceSpec(
     int id,
@@ -20,12 +23,26 @@ public record SpaceSpec(
     int revision,
     String program,
     byte[] layout,
-    List<String> pausedRules) {
+    List<String> pausedRules,
+    @Since(7) boolean passesPausedTimers) {
   /** Ends the name of a space that is not whole yet. No user can choose such a name. */
   public static final String RESTORING = " (being restored)";
 
   /** How many revisions a control group skips when it may have lost some. */
   public static final int LEAP = 1000;
+
+  public SpaceSpec(
+      int id,
+      String name,
+      int partitions,
+      boolean traced,
+      long firstVersion,
+      int revision,
+      String program,
+      byte[] layout,
+      List<String> pausedRules) {
+    this(id, name, partitions, traced, firstVersion, revision, program, layout, pausedRules, false);
+  }
 
   /** Whether a loss of the control group was accepted after an earlier revision was made. */
   public boolean hasLeaptSince(int earlier) {
@@ -53,7 +70,7 @@ public record SpaceSpec(
 
   public SpaceSpec withLayout(byte[] other) {
     return new SpaceSpec(
-        id, name, partitions, traced, firstVersion, revision, program, other, pausedRules);
+        id, name, partitions, traced, firstVersion, revision, program, other, pausedRules, passesPausedTimers);
   }
 
   public Pauses pauses() {

@@ -36,6 +36,7 @@ public final class PausedTriggers {
   private long nextDueMillis = NEVER;
 
   private long timerMillis;
+  private boolean ignoresTimers;
 
   PausedTriggers(Store store, TypePlan plan, ToLongBiFunction<RuleDef, Parcel> dueMillis) {
     this.store = store;
@@ -50,6 +51,11 @@ public final class PausedTriggers {
       searchAnew();
     }
     timerMillis = millis;
+  }
+
+  public void ignoreTimers() {
+    ignoresTimers = true;
+    searchAnew();
   }
 
   public boolean holdsOne() {
@@ -109,7 +115,7 @@ public final class PausedTriggers {
   /** Makes a tuple the witness, if it is one. */
   private boolean consider(Parcel tuple) {
     for (RuleDef rule : plan.pausedRules) {
-      if (rule.trigger().id() == tuple.type() && isFree(tuple)) {
+      if (rule.trigger().id() == tuple.type() && !(ignoresTimers && rule.isTimed()) && isFree(tuple)) {
         // One for which the rule throws waits to be parked, and may be why the rule is paused.
         long due =
             UserCode.orElse(
