@@ -1,6 +1,5 @@
 package blackboard.node;
 
-import blackboard.node.program.ProtectionCommand;
 import blackboard.cli.Conventions;
 import blackboard.net.Address;
 import blackboard.net.NameCache;
@@ -13,6 +12,7 @@ import blackboard.node.data.Preload;
 import blackboard.node.program.DeployCommand;
 import blackboard.node.program.DropCommand;
 import blackboard.node.program.NewCommand;
+import blackboard.node.program.ProtectionCommand;
 import blackboard.node.program.RollbackCommand;
 import blackboard.node.program.RuleCommand;
 import blackboard.node.program.SpacesCommand;

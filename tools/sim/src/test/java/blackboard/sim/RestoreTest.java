@@ -1,8 +1,5 @@
 package blackboard.sim;
 
-import blackboard.wire.control.ControlRequest;
-import blackboard.client.deploy.Dropping;
-import blackboard.client.backup.BackupFile;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +14,10 @@ import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.Saved;
+import blackboard.client.backup.BackupFile;
+import blackboard.client.deploy.Dropping;
 import blackboard.wire.Group;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -31,9 +31,7 @@ final class MapAfterLoss {
         term,
         known.members(),
         known.control(),
-        known.spaces().stream()
-            .map(it -> it.withSpec(revised(it.spec(), leaps)))
-            .toList(),
+        known.spaces().stream().map(it -> it.withSpec(revised(it.spec(), leaps))).toList(),
         known.lastSpace() + leaps * SPACES,
         new Roll(
             Math.max(roll.lastNode(), known.members().getLast().id()) + leaps * NODES,
@@ -60,7 +58,8 @@ final class MapAfterLoss {
         spec.revision() + leaps * SpaceSpec.LEAP,
         spec.program(),
         spec.layout(),
-        spec.pausedRules(), spec.passesPausedTimers());
+        spec.pausedRules(),
+        spec.passesPausedTimers());
   }
 
   /** A lost space may have had any name. */

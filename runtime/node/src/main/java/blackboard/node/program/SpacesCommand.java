@@ -1,11 +1,11 @@
 package blackboard.node.program;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.program.Layout;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +55,8 @@ public final class SpacesCommand implements Runnable {
 
   private static Optional<Listed> describeIfAllowed(SpaceInfo spec, Blackboard connection) {
     try {
-      return Optional.of(describe(spec, connection.isProtected(spec.name()), connection.history(spec.name())));
+      return Optional.of(
+          describe(spec, connection.isProtected(spec.name()), connection.history(spec.name())));
     } catch (BlackboardException.Refused refused) {
       if (refused.reason() != BlackboardException.Reason.FORBIDDEN) throw refused;
       return Optional.empty();

@@ -70,7 +70,16 @@ public record SpaceSpec(
 
   public SpaceSpec withLayout(byte[] other) {
     return new SpaceSpec(
-        id, name, partitions, traced, firstVersion, revision, program, other, pausedRules, passesPausedTimers);
+        id,
+        name,
+        partitions,
+        traced,
+        firstVersion,
+        revision,
+        program,
+        other,
+        pausedRules,
+        passesPausedTimers);
   }
 
   public Pauses pauses() {

@@ -115,7 +115,9 @@ public final class PausedTriggers {
   /** Makes a tuple the witness, if it is one. */
   private boolean consider(Parcel tuple) {
     for (RuleDef rule : plan.pausedRules) {
-      if (rule.trigger().id() == tuple.type() && !(ignoresTimers && rule.isTimed()) && isFree(tuple)) {
+      if (rule.trigger().id() == tuple.type()
+          && !(ignoresTimers && rule.isTimed())
+          && isFree(tuple)) {
         // One for which the rule throws waits to be parked, and may be why the rule is paused.
         long due =
             UserCode.orElse(
