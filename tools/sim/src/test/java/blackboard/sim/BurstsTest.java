@@ -76,6 +76,51 @@ class BurstsTest {
     script.await(Futures.all(writes));
   }
 
+  record Order(long key) {}
+
+  /** Orders pass quickly through every tier but the last, where each becomes a job. */
+  record SlowLastTier(int tiers) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var layout = rules.inTiers(Collections.nCopies(tiers, 1).stream().mapToInt(n -> n).toArray());
+      var ids = rules.hashed(Long.class);
+      var keys = layout.in(tiers - 1, ids);
+      var jobs = rules.bag(Job.class, keys, Job::key);
+      var orders = rules.bag(Order.class, ids, Order::key);
+      if (tiers == 2) {
+        rules.rule("order", orders).fire((order, out) -> out.emit(jobs, new Job(order.key, HOPS)));
+      } else {
+        var dues = rules.bag(Due.class, layout.in(1, ids), Due::key);
+        rules.rule("order", orders).fire((order, out) -> out.emit(dues, new Due(order.key)));
+        rules.rule("due", dues).fire((due, out) -> out.emit(jobs, new Job(due.key, HOPS)));
+      }
+      rules
+          .rule("hop", jobs)
+          .with(rules.table(Count.class, keys, Count::key).slot())
+          .fire((job, count, out) -> {
+            count.set(new Count(job.key, count.orElse(new Count(0, 0)).value + 1));
+            if (job.hops > 1) out.emit(jobs, new Job((job.key * 31 + 7) % KEYS, job.hops - 1));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void aSlowLaterTierHoldsWritesBack(int tiers) {
+    Script script = Script.atLevel(FormatLevel.NEWEST, tiers, new SlowLastTier(tiers), 1 << 30);
+    script.cluster.nodes().forEach(node -> node.slowDownWorkers(3));
+    List<Order> batch = LongStream.range(0, JOBS).mapToObj(it -> new Order(it % KEYS)).toList();
+    List<CompletableFuture<Saved>> writes = offer(script, batch, 600, false);
+    script.await(Futures.ended(writes));
+    long lastWriteNanos = script.world.timeline().nanos();
+    script.finish();
+
+    assertThat(script.world.timeline().nanos() - lastWriteNanos).isLessThan(8_000 * MILLIS);
+    assertThat(saved(writes)).isGreaterThan(writes.size() / 2);
+    assertThat(failures(writes)).isNotEmpty().allMatch(it -> it.reason() == Reason.BUSY);
+    assertThat(tasks(script)).isEqualTo((long) saved(writes) * JOBS * HOPS);
+  }
+
   record Due(long key) {}
 
   /** Each trigger is due after the same delay. Jobs are there to be written meanwhile. */
@@ -146,8 +191,13 @@ class BurstsTest {
   /** Twenty writes a second, of which none waits for another. */
   private static List<CompletableFuture<Saved>> offer(
       Script script, int jobs, int count, boolean keyed) {
-    AsyncSpace space = script.space.within(Duration.ofSeconds(8));
     List<Job> batch = LongStream.range(0, jobs).mapToObj(it -> new Job(it % KEYS, HOPS)).toList();
+    return offer(script, batch, count, keyed);
+  }
+
+  private static List<CompletableFuture<Saved>> offer(
+      Script script, List<? extends Record> batch, int count, boolean keyed) {
+    AsyncSpace space = script.space.within(Duration.ofSeconds(8));
     var writes = new ArrayList<CompletableFuture<Saved>>();
     for (int i = 0; i < count; i++) {
       writes.add((keyed ? space.once("write " + i) : space).write(batch));

@@ -105,14 +105,19 @@ public final class Admission {
     runs.runAdmitted();
   }
 
+  /** Counts a chunk from an earlier tier, which may have to wait for its run. */
+  public void addFromEarlierTier(int bytes, boolean isForLaterRun) {
+    runs.addFromEarlierTier(bytes, isForLaterRun);
+  }
+
   /** A partition to which this one has chunks on their way will have no room for so long. */
   public void hear(int excessMillis) {
-    queue.hear(excessMillis);
+    workload.hear(excessMillis);
   }
 
   /** What this partition's senders should {@link #hear}. */
   public int excessToTell() {
-    return workload.equals(queue) ? Math.clamp(queue.excessToTell(), 0, Integer.MAX_VALUE) : 0;
+    return Math.clamp(workload.excessToTell(), 0, Integer.MAX_VALUE);
   }
 
   /** Whether a client should ask before it begins another write. */

@@ -4,8 +4,8 @@ package blackboard.core.admission;
  * The workload of a leader in runs: the triggers that wait for the next run, which gets as many as
  * the last would have worked off in the target's time.
  *
- * <p>Only the time in which this partition fires tasks counts. While a run waits for something
- * else, such as a new leader or a later tier, holding writes back would not shorten it.
+ * <p>Only the time in which this partition or a later tier fires tasks counts. While a run waits for
+ * something else, such as a new leader, holding writes back would not shorten it.
  */
 final class RunSize implements Workload {
   private static final long TARGET_MILLIS = 1000;
@@ -19,6 +19,9 @@ final class RunSize implements Workload {
 
   /** A run with a smaller part of the free triggers says nothing about large ones. */
   private static final int TELLING_PART = 64;
+
+  /** A later tier's time is only foretold, so it may be so many times the target. */
+  private static final int LATER_TIER_SLACK = 2;
 
   private record Run(long triggers, long millis) {
     long doneIn(long otherMillis) {
@@ -44,6 +47,14 @@ final class RunSize implements Workload {
   private long firedMillis = -IDLE_MILLIS;
   private long nowMillis;
 
+  private final TierLoad load = new TierLoad();
+
+  /** The longest that a later tier has foretold since this run began. */
+  private long heardMillis;
+
+  private long heardBeforeMillis;
+  private long laterTierWorksUntilMillis;
+
   /** The free ones may wait however slow they are. */
   RunSize(long freeTriggers) {
     this.freeTriggers = freeTriggers;
@@ -62,8 +73,37 @@ final class RunSize implements Workload {
       firedMillis = nowMillis;
     }
     if (last.triggers == 0 && isTelling()) {
-      allowed = Math.max(freeTriggers, new Run(running, workedMillis).doneIn(targetMillis));
+      allowed = allowedAfter(present());
     }
+  }
+
+  /** A later tier will work for so long on a run of this partition's. */
+  @Override
+  public void hear(long millis) {
+    heardMillis = Math.max(heardMillis, millis);
+    // The run before may have to end there first.
+    laterTierWorksUntilMillis = Math.max(laterTierWorksUntilMillis, nowMillis + 2 * millis);
+    if (isTelling()) {
+      allowed = Math.min(allowed, allowedAfter(present()));
+    }
+  }
+
+  /** A still later tier's word is a run behind, so it is passed on for two. */
+  @Override
+  public long excessToTell() {
+    return Math.max(load.newestRunMillis(), Math.max(heardMillis, heardBeforeMillis));
+  }
+
+  void addFromEarlierTier(int bytes, boolean isForLaterRun) {
+    load.add(bytes, isForLaterRun);
+  }
+
+  private Run present() {
+    return new Run(running, Math.max(workedMillis, heardMillis / LATER_TIER_SLACK));
+  }
+
+  private long allowedAfter(Run run) {
+    return Math.max(freeTriggers, run.doneIn(targetMillis));
   }
 
   void add(long triggers) {
@@ -73,8 +113,11 @@ final class RunSize implements Workload {
   void runAdmitted() {
     boolean limited = waiting >= allowed;
     if (isTelling()) {
-      learnFrom(new Run(running, workedMillis));
+      learnFrom(present());
     }
+    load.runAdmitted(workedMillis);
+    heardBeforeMillis = heardMillis;
+    heardMillis = 0;
     running = waiting;
     wasLimited = limited;
     waiting = 0;
@@ -90,7 +133,7 @@ final class RunSize implements Workload {
       targetMillis = Math.clamp(2 * run.millis, targetMillis, MOST_TARGET_MILLIS);
     }
     last = run;
-    allowed = Math.max(freeTriggers, run.doneIn(targetMillis));
+    allowed = allowedAfter(run);
   }
 
   private boolean isTelling() {
@@ -98,7 +141,7 @@ final class RunSize implements Workload {
   }
 
   private boolean isWorking() {
-    return nowMillis - firedMillis < IDLE_MILLIS;
+    return nowMillis - firedMillis < IDLE_MILLIS || nowMillis < laterTierWorksUntilMillis;
   }
 
   @Override

@@ -48,8 +48,8 @@ final class TaskQueue implements Workload {
     targetMillis = TARGET_MILLIS + 2L * figures.spanMillis();
   }
 
-  /** A partition to which this one has chunks on their way is behind. */
-  void hear(long excessMillis) {
+  @Override
+  public void hear(long excessMillis) {
     if (nowMillis >= heardUntilMillis || excessMillis >= heardExcessMillis) {
       heardExcessMillis = excessMillis;
       heardUntilMillis = nowMillis + Math.min(excessMillis, HEARSAY_MILLIS);
@@ -57,7 +57,8 @@ final class TaskQueue implements Workload {
   }
 
   /** What it has only heard is halved, so that it dies out in a cycle of partitions. */
-  long excessToTell() {
+  @Override
+  public long excessToTell() {
     return Math.max(delayMillis - targetMillis, heardExcess() / 2);
   }
 

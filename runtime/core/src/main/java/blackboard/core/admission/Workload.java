@@ -6,6 +6,12 @@ sealed interface Workload permits TaskQueue, RunSize {
 
   void note(Admission.Figures figures);
 
+  /** A partition that this one feeds has work for so long. */
+  void hear(long millis);
+
+  /** What those that feed this one should hear. */
+  long excessToTell();
+
   /** How many more triggers would wait no longer than they should. */
   long room();
 

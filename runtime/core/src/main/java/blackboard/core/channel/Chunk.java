@@ -81,6 +81,11 @@ public final class Chunk {
     return chunk;
   }
 
+  /** Of the parcels that have not been read. */
+  public int parcelBytes() {
+    return parcels.remaining();
+  }
+
   public void readParcels(Consumer<Parcel> reader) {
     var view = new ParcelView();
     while (parcels.hasRemaining()) {

@@ -112,7 +112,9 @@ final class Leader {
     if (parts.tiering.cannotFollow(ledger.phase(), mail.phase(), surroundings.program())) {
       return;
     }
-    if (mail.excessMillis() > 0 && senders.feeds(from)) {
+    // In runs a partition passes on what it hears undiminished, which must not go round a cycle.
+    boolean mayEcho = parts.isInRuns() && context.isInTier(from);
+    if (mail.excessMillis() > 0 && senders.feeds(from) && !mayEcho) {
       parts.intake.hear(mail.excessMillis());
     }
     boolean bringsWork = false;

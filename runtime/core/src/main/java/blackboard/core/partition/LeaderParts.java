@@ -90,10 +90,10 @@ final class LeaderParts {
     outgoing = new Outgoing(leadership, group.space(), ledger.life().number());
     long channelBytes = surroundings.limits().channelBytes();
     pace = new ChannelPace(surroundings.limits().unpacedChannels());
-    admission = new RunAdmission(context, ledger);
+    intake = new Admission(surroundings.limits().backlogTasks(), context.clockMillis);
+    admission = new RunAdmission(context, ledger, intake);
     receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
-    intake = new Admission(surroundings.limits().backlogTasks(), context.clockMillis);
     var overload = new TriggerLimit(context, intake);
     calls = new Calls(context, term, ledger, outgoing, senders, surroundings, overload, inspection);
     revisions = new Revisions(context, ledger, surroundings);
