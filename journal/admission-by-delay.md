@@ -54,6 +54,23 @@ The main job is no slower. It ran at 160,000 updates and 40,000 lookups a second
 
 The ranges overlap, so this shows no gain either.
 
+## A slow later tier
+
+An outside test by a model put a rule of 30 µs in tier 1, wrote to tier 0 for 30 s, and waited 66 s for the end; with the rule in tier 0 it took 1 s.
+Runs were held back, since none is cut while a later tier has a queue. But writes were not, so each run was larger than the last.
+
+| Option | Verdict |
+|---|---|
+| Tier 0 sizes runs by the time between them | It needs no message, but cannot tell work from a dead leader. Every election would hold the main job's writes. Not built. |
+| A later tier tells how long its last run took | That is two runs late, and at ten times the capacity each run is ten times the last. Not built. |
+| **It foretells the run whose chunks it acknowledges,** from their bytes | Chosen (`TierLoad`). The figure travels in the field that carries a jam, and belongs to the sender's present run. |
+
+Meridian's cells fold their input, and a cold node's first run is ten times slower than its next. So the pace is the quicker of two runs', a later tier may take twice the target, and the test of whether shrinking pays still applies.
+A limit lapses after twice the time foretold, so a tier that dies in its run holds nobody for long. Only other tiers are heard, since what is heard is passed on undiminished.
+
+The outside script now ends within its 20 s. In the simulator (`BurstsTest`), 328 and 333 of 600 writes were saved with the slow rule in the second and the third tier, and the work ended 2.1 and 3.0 s after the last.
+A slow partition that only its own tier feeds is still not heard.
+
 ## Wrong guesses
 
 - **All waiting tasks count.** Tasks that wait for a dead partition, or for memory, would then have closed live partitions at 4,096 tasks. Only ready ones count, which leaves contended rounds to the old count.
@@ -70,6 +87,4 @@ The ranges overlap, so this shows no gain either.
 - The same waves refuse up to 38 writes, which is 2 s of them, after the load has dropped.
 - A write that sets out before the first leader has said that it is behind can still be saved in part, if its timeout is under 5 s.
 - Heaps of 8 GB, the main job at its full size, and Meridian at ten times its capacity were not measured.
-- A slow later tier is not seen. An outside test by a model put a rule of 30 µs in tier 1, wrote to tier 0 for 30 s, and waited 66 s for the end; with the rule in tier 0 it took 1 s. The field that carries a jam to its senders could carry a tier's lag too.
-  But Meridian's later tiers lag and fold all the time, so that needs the test of whether shrinking pays, and a run of the main job at its full size. It was not built.
 - The free 4,096 tasks are minutes of work if each takes 50 ms. They are there because a space is also used as a durable queue.
