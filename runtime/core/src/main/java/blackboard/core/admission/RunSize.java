@@ -4,8 +4,8 @@ package blackboard.core.admission;
  * The workload of a leader in runs: the triggers that wait for the next run, which gets as many as
  * the last would have worked off in the target's time.
  *
- * <p>Only the time in which this partition or a later tier fires tasks counts. While a run waits for
- * something else, such as a new leader, holding writes back would not shorten it.
+ * <p>Only the time in which this partition or a later tier fires tasks counts. While a run waits
+ * for something else, such as a new leader, holding writes back would not shorten it.
  */
 final class RunSize implements Workload {
   private static final long TARGET_MILLIS = 1000;
