@@ -59,6 +59,8 @@ public enum FormatChange {
   COLUMN_PATCHES(7),
   /** A leader that is behind says so, and grants room for whole writes. */
   ADMISSION_BY_DELAY(7),
+  /** An entry may mark a sample of tasks, on which followers practise. */
+  PRACTICE_CUES(7),
   /** A later tier enters a run ahead of its turn, and senders say when they are done. */
   TIERS_AHEAD(7),
   /** A write to the home of its idempotency key takes that key itself. */

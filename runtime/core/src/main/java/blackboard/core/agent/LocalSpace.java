@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.core.partition.Partition;
 import blackboard.core.room.OldStateBudget;
+import blackboard.core.room.PracticeTurn;
 import blackboard.core.room.Quota;
 import blackboard.core.room.SpaceDelays;
 import blackboard.core.room.Surroundings;
@@ -37,13 +38,12 @@ final class LocalSpace implements Surroundings {
   /** After so many, the wait stays as it is, and only a space that has no program tries on. */
   private static final int MOST_RETRIES = 4;
 
-  final FirstLeads firstLeads = new FirstLeads();
-
   private final NodeConfig config;
   private final NodeParts parts;
   private final Jars jars;
   private final LeftOutBags leftOut;
   private final OldStateBudget oldStates;
+  private final PracticeTurn practiceTurn;
   private final Supplier<FormatLevel> level;
   private final IntSupplier slowdown;
   private final AgreedClock clock;
@@ -87,6 +87,7 @@ final class LocalSpace implements Surroundings {
       Jars jars,
       LeftOutBags leftOut,
       OldStateBudget oldStates,
+      PracticeTurn practiceTurn,
       Supplier<FormatLevel> level,
       IntSupplier slowdown,
       AgreedClock clock,
@@ -97,6 +98,7 @@ final class LocalSpace implements Surroundings {
     this.jars = jars;
     this.leftOut = leftOut;
     this.oldStates = oldStates;
+    this.practiceTurn = practiceTurn;
     this.level = level;
     this.slowdown = slowdown;
     this.clock = clock;
@@ -373,6 +375,11 @@ final class LocalSpace implements Surroundings {
   @Override
   public SpaceDelays delays() {
     return delays;
+  }
+
+  @Override
+  public PracticeTurn practiceTurn() {
+    return practiceTurn;
   }
 
   @Override

@@ -19,17 +19,33 @@ public record EntryHeader(long version, long closed) {
   /** Later formats only add kinds of rows. */
   private static final int OLDEST_FORMAT = 1;
 
+  /** This bit beside the format says that a {@link Cue} follows. */
+  private static final int HAS_CUE = 0x40;
+
   public EntryHeader(Phase phase) {
     this(phase.version(), phase.closed());
   }
 
   public static EntryHeader read(Input in) {
-    readFormat(in);
+    int first = in.fixedByte();
+    check(first & ~HAS_CUE);
+    if ((first & HAS_CUE) != 0) {
+      var _ = in.varLong();
+    }
     return new EntryHeader(in.varLong(), in.varLong());
   }
 
+  public static Cue cueOf(byte[] entry) {
+    return (entry[0] & HAS_CUE) == 0
+        ? Cue.NONE
+        : new Cue(new Input(entry, 1, entry.length - 1).varLong());
+  }
+
   public static void readFormat(Input in) {
-    int format = in.fixedByte();
+    check(in.fixedByte());
+  }
+
+  private static void check(int format) {
     if (format < OLDEST_FORMAT || format > NEWEST_FORMAT) {
       throw new MalformedException(
           "a partition's data has format %d, and this version reads %d to %d"
@@ -43,7 +59,16 @@ public record EntryHeader(long version, long closed) {
   }
 
   public void write(Store state, Output out) {
-    writeFormat(state, out);
+    write(state, Cue.NONE, out);
+  }
+
+  public void write(Store state, Cue cue, Output out) {
+    if (cue.equals(Cue.NONE)) {
+      writeFormat(state, out);
+    } else {
+      out.fixedByte(Context.levelOf(state).number() | HAS_CUE);
+      out.varLong(cue.leadersMicros());
+    }
     out.varLong(version);
     out.varLong(closed);
   }

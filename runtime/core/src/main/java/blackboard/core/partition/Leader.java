@@ -230,6 +230,7 @@ final class Leader {
     }
     Entered entered =
         enterPhase(awaitsEngine ? ledger.standing().withProgramOf(heard.first()) : heard, loaded);
+    parts.sampler.enter(ledger.phase(), busyNanos);
     takeUpProgram(loaded, startNanos);
     long dueMillis = parts.revisions.review();
     if (parts.regrouper.isUnderWay() || awaitsEngine) {
@@ -433,8 +434,12 @@ final class Leader {
     if (decides || engine.owesMerges() || parts.blockers.ofRun() != Blockers.OfRun.NONE) {
       return;
     }
-    if (!parts.awaitsEarlierTiers()) {
-      parts.opening.pass(ledger.phase(), engine, batch.mostBytes);
+    if (!parts.awaitsEarlierTiers()
+        && parts.opening.pass(ledger.phase(), engine, batch.mostBytes)
+        && parts.isInRuns()
+        && engine.hasWork()
+        && parts.sampler.samples(busyNanos)) {
+      return;
     }
     if (parts.isStageOpen()) {
       batch.run(engine, receivers);
@@ -446,7 +451,7 @@ final class Leader {
    * The batches stay short all the same, so that other partitions get their turns.
    */
   private boolean sharesEntryWithNext(Engine engine) {
-    if (!parts.isInRuns() || tracker.hasNews() || outgoing.hasAnswers()) {
+    if (!parts.isInRuns() || tracker.hasNews() || outgoing.hasAnswers() || parts.sampler.needsEntry()) {
       return false;
     }
     Mode mode = parts.mode();
@@ -587,6 +592,12 @@ final class Leader {
 
   Optional<Reply.Stats> figures() {
     return report.figures(busyNanos);
+  }
+
+  /** See {@link Engine#nextStage}. */
+  int nextStage() {
+    Engine engine = parts.currentEngine();
+    return engine == null ? Engine.NO_STAGE : engine.nextStage();
   }
 
   long backlog() {

@@ -63,6 +63,7 @@ final class LeaderParts {
   final RunQuestions runQuestions;
   final RunTimes runTimes;
   final Blockers blockers;
+  final Sampler sampler;
   private final long zeroNanos;
   private @Nullable Engine engine;
   private @Nullable StagePredictor predictor;
@@ -107,6 +108,7 @@ final class LeaderParts {
     runQuestions = new RunQuestions(ledger, outgoing);
     runTimes = new RunTimes(context, ledger, outgoing);
     blockers = new Blockers(context, ledger, admission, receivers, tracker::question);
+    sampler = new Sampler(context);
   }
 
   Mode mode() {

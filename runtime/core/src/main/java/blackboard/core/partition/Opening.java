@@ -44,11 +44,14 @@ final class Opening {
     return !isPassed(phase) && owed.apply(phase).filter(receivers::holds).isPresent();
   }
 
-  void pass(Phase phase, Engine engine, long mostBytes) {
+  /** Returns whether this call has opened the stage. */
+  boolean pass(Phase phase, Engine engine, long mostBytes) {
     if (isReady(phase)
         && receivers.acceptOwed(engine, owed.apply(phase).orElseThrow(), mostBytes)) {
       passed = phase;
+      return true;
     }
+    return false;
   }
 
   /** Asks again for what seems lost, and returns when to do so next. */

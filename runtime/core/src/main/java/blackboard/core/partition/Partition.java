@@ -102,6 +102,7 @@ public final class Partition implements Machine {
   private final Subscriptions subscriptions;
   private final Committed committed;
   private final Footprint footprint;
+  private final Practice practice;
   private final LastFigures lastFigures = new LastFigures();
 
   private EntryHeader position;
@@ -113,7 +114,6 @@ public final class Partition implements Machine {
   private volatile @Nullable OldestTuples oldest;
   private @Nullable Schema weighed;
   private @Nullable TupleOverheads weights;
-  private volatile boolean practiceWanted;
   private volatile boolean urgent;
   private volatile PartitionTable table;
   private volatile long nextTimerMillis = Long.MAX_VALUE;
@@ -123,7 +123,6 @@ public final class Partition implements Machine {
   private volatile @Nullable SpaceSpec running;
 
   private volatile long storedBytes;
-  private @Nullable JitWarmup practice;
   private long earlierBusyNanos;
   private long rankedPutBytes = -1;
   private long trimNanos;
@@ -136,6 +135,7 @@ public final class Partition implements Machine {
     this.spec = spec;
     this.surroundings = surroundings;
     table = Layout.tableOf(spec);
+    practice = new Practice(group, spec, surroundings);
     oldStates = surroundings.oldStates().open(surroundings.quota(), this::giveUp);
     held = new HeldStates(oldStates::add);
     snapshots =
@@ -236,15 +236,15 @@ public final class Partition implements Machine {
   public void discard() {
     dropLeader();
     term = null;
-    practice = null;
+    practice.dropSample();
     snapshots.forgetAll();
     held.closeAll();
     committed.clear();
   }
 
-  /** Asks for a {@link JitWarmup}, from the next step on. Any thread may call this. */
-  public void practise() {
-    practiceWanted = true;
+  /** Whether it would lead far more slowly than after more practice. Any thread may ask. */
+  public boolean isCold() {
+    return practice.isCold();
   }
 
   @Override
@@ -252,6 +252,7 @@ public final class Partition implements Machine {
     var in = new Input(entry);
     moveTo(EntryHeader.read(in));
     committed.add(in);
+    practice.hear(EntryHeader.cueOf(entry), () -> committed.hold(Purpose.SPARE_VERSION));
     // A small entry can replace much, and a pause must come before the room has gone.
     if (storedBytes > surroundings.memory().freeOldStateBytes() && held.anyFor(Purpose.IMAGE)) {
       makeRoom(committed.store());
@@ -286,8 +287,7 @@ public final class Partition implements Machine {
 
   @Override
   public void lead(Leadership leadership) {
-    practiceWanted = false;
-    practice = null;
+    practice.dropSample();
     askForRunningRevision();
     var log = new UncommittedEntries(leadership, committed.store(), surroundings::nanos);
     term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
@@ -385,7 +385,7 @@ public final class Partition implements Machine {
 
   @Override
   public long step() {
-    long dueMillis = term == null ? stepPractice() : stepTerm(term);
+    long dueMillis = term == null ? practice.step() : stepTerm(term);
     urgent = leader != null && leader.isUrgent();
     nextTimerMillis = leader == null ? Long.MAX_VALUE : leader.nextTimerOnNodesClock();
     long now = surroundings.nanos();
@@ -520,7 +520,7 @@ public final class Partition implements Machine {
   }
 
   private boolean giveUp(Purpose purpose) {
-    return snapshots.giveUp(purpose);
+    return (purpose == Purpose.SPARE_VERSION && practice.giveUp()) || snapshots.giveUp(purpose);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -542,18 +542,6 @@ public final class Partition implements Machine {
   private boolean isShortOfRoom() {
     Account memory = surroundings.memory();
     return memory.heldBytes() > memory.tuplesLimitBytes() || surroundings.full().isPresent();
-  }
-
-  private long stepPractice() {
-    if (practiceWanted) {
-      practiceWanted = false;
-      practice = new JitWarmup(group, spec, surroundings);
-    }
-    if (practice == null || practice.isOver()) {
-      practice = null;
-      return Long.MAX_VALUE;
-    }
-    return practice.step(committed::store);
   }
 
   /**
@@ -616,7 +604,7 @@ public final class Partition implements Machine {
   @Override
   public Restore restore() {
     // Nobody reads the old state any more, and a full node could not hold both.
-    practice = null;
+    practice.dropSample();
     snapshots.keepOnlyPinned();
     committed.clear();
     Store restored = committed.applied();

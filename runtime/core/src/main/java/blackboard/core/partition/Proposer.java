@@ -45,7 +45,7 @@ final class Proposer {
     if (calls.sweepDueMillis() <= context.clockMillis) {
       calls.sweep();
     }
-    if (phaseMustBeLogged || hasChanges() || context.clockMillis >= nextHousekeepingMillis()) {
+    if (phaseMustBeLogged || parts.sampler.needsEntry() || hasChanges() || context.clockMillis >= nextHousekeepingMillis()) {
       parts.senders.trim();
       calls.sweep();
       propose(hasWork);
@@ -57,7 +57,7 @@ final class Proposer {
     parts.ages.noteEntry();
     context.wallClock.save(context);
     parts.ledger.save();
-    log.propose(context.store, parts.ledger.phase(), hasWork);
+    log.propose(context.store, parts.ledger.phase(), parts.sampler.takeCue(), hasWork);
     loggedMillis = context.clockMillis;
   }
 

@@ -4,6 +4,7 @@ import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Splice;
 import blackboard.core.engine.tuples.Context;
+import blackboard.core.ledger.Cue;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.LifeAfterLoss;
 import blackboard.core.ledger.LifeAfterLoss.Step;
@@ -217,7 +218,7 @@ final class Revival {
     askNanos = surroundings.nanos();
     next.save(state.store);
     state.ledger.save();
-    log.propose(state.store, state.ledger.phase(), false);
+    log.propose(state.store, state.ledger.phase(), Cue.NONE, false);
   }
 
   private void send(int to, Message message) {

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.ledger.Cue;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
@@ -80,11 +81,11 @@ final class UncommittedEntries {
         && bytesInFlight < mostBytes;
   }
 
-  void propose(Store live, Phase phase, boolean hasWorkLeft) {
+  void propose(Store live, Phase phase, Cue cue, boolean hasWorkLeft) {
     // None is kept between entries, since a node may lead thousands of partitions.
     var buffer = new Output(guessedBytes);
     var header = new EntryHeader(phase);
-    header.write(live, buffer);
+    header.write(live, cue, buffer);
     new Delta(buffer).addDifferences(newest, live);
     Store state = live.fork();
     byte[] entry = buffer.toArray();

@@ -129,7 +129,7 @@ public record Phase(
     return nextRun();
   }
 
-  Phase atStage(int newStage) {
+  public Phase atStage(int newStage) {
     return new Phase(version, newStage, closed, revision, paused, joint, callOffs);
   }
 

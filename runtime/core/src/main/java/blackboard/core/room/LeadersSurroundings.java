@@ -72,6 +72,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public PracticeTurn practiceTurn() {
+    return node.practiceTurn();
+  }
+
+  @Override
   public long queueBytes() {
     return node.queueBytes();
   }

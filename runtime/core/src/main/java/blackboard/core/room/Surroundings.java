@@ -92,6 +92,9 @@ public interface Surroundings {
 
   SpaceDelays delays();
 
+  /** All of the node's partitions share it. */
+  PracticeTurn practiceTurn();
+
   /** Counts tuples that a taker has given back after its take had become final. */
   default void returnedLate(int tuples) {}
 

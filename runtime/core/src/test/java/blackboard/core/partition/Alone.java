@@ -4,11 +4,13 @@ import blackboard.api.Program;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.room.OldStateBudget;
+import blackboard.core.room.PracticeTurn;
 import blackboard.core.room.Quota;
 import blackboard.core.room.SpaceDelays;
 import blackboard.core.room.Surroundings;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.Timeline;
 import blackboard.wire.memory.Account;
@@ -32,6 +34,7 @@ final class Alone implements Surroundings, Leadership {
           List.of());
 
   final Quota quota;
+  final PracticeTurn practiceTurn = new PracticeTurn();
   final OldStateBudget oldStates;
   final List<byte[]> entries = new ArrayList<>();
   final List<byte[]> answers = new ArrayList<>();
@@ -42,6 +45,7 @@ final class Alone implements Surroundings, Leadership {
   Schema schema;
   SpaceDelays delays = new SpaceDelays(Timeline.NONE);
   SpaceSpec spec = SPEC;
+  FormatLevel level = FormatLevel.NEWEST;
   long queueBytes = 32 << 20;
 
   private long nanos;
@@ -96,6 +100,11 @@ final class Alone implements Surroundings, Leadership {
   }
 
   @Override
+  public FormatLevel level() {
+    return level;
+  }
+
+  @Override
   public Quota quota() {
     return quota;
   }
@@ -103,6 +112,11 @@ final class Alone implements Surroundings, Leadership {
   @Override
   public SpaceDelays delays() {
     return delays;
+  }
+
+  @Override
+  public PracticeTurn practiceTurn() {
+    return practiceTurn;
   }
 
   @Override

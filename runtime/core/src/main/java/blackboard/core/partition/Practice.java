@@ -1,0 +1,141 @@
+package blackboard.core.partition;
+
+import blackboard.core.ledger.Cue;
+import blackboard.core.room.Surroundings;
+import blackboard.core.store.HeldState;
+import blackboard.wire.Group;
+import blackboard.wire.space.SpaceSpec;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a follower ready to lead. The JVM compiles only code that runs, and a whole space waits for
+ * a leader that is ten times slower. So the follower runs its leader's samples for nothing, again
+ * and again until it is about as quick, and after that only rarely.
+ */
+final class Practice {
+  /** Once it has kept up. That is about a hundredth of its leader's work. */
+  static final long REST_NANOS = 30_000_000_000L;
+
+  /** A node that stays behind for so long is slow for some other reason. */
+  static final long LONGEST_COLD_NANOS = 30_000_000_000L;
+
+  /** It is over before the leader's next sample. */
+  private static final long SAMPLE_NANOS = (Sampler.PERIOD_MILLIS - 1000) * 1_000_000;
+
+  /** The compiler needs a core too, and the node's other replicas their turns. */
+  private static final long GAP_MILLIS = 50;
+
+  private static final double KEEPS_UP_FACTOR = 1.5;
+
+  private final Group group;
+  private final SpaceSpec spec;
+  private final Surroundings node;
+
+  /** Any thread may close it. */
+  private volatile @Nullable HeldState sample;
+
+  private volatile long coldUntilNanos;
+  private boolean isBehind;
+  private long sampleEndNanos;
+  private long leadersNanos;
+  private @Nullable Take take;
+  private long nextTakeNanos;
+  private long restEndNanos;
+
+  Practice(Group group, SpaceSpec spec, Surroundings node) {
+    this.group = group;
+    this.spec = spec;
+    this.node = node;
+    restEndNanos = node.nanos();
+    coldUntilNanos = restEndNanos;
+  }
+
+  /** Whether it has yet to keep up with a sample, and may still do so. Any thread may ask. */
+  boolean isCold() {
+    return node.nanos() - coldUntilNanos < 0;
+  }
+
+  /** Takes the cue of an entry that has just been applied. */
+  void hear(Cue cue, Supplier<HeldState> state) {
+    if (cue.equals(Cue.SAMPLE) && node.nanos() - restEndNanos >= 0 && mayPractise()) {
+      dropSample();
+      sample = state.get();
+      nextTakeNanos = node.nanos();
+      sampleEndNanos = nextTakeNanos + SAMPLE_NANOS;
+      if (!isBehind) {
+        isBehind = true;
+        coldUntilNanos = nextTakeNanos + LONGEST_COLD_NANOS;
+      }
+    } else if (cue.endsSample() && sample != null && leadersNanos == 0) {
+      leadersNanos = cue.leadersMicros() * 1000;
+    }
+  }
+
+  private boolean mayPractise() {
+    return node.full().or(node.quota()::full).isEmpty()
+        && node.memory().freeOldStateBytes() > 2 * node.queueBytes();
+  }
+
+  /** Runs at most one batch, and returns the milliseconds until the next is due. */
+  long step() {
+    HeldState held = sample;
+    if (held == null) {
+      return Long.MAX_VALUE;
+    }
+    long now = node.nanos();
+    if (held.isClosed() || now - sampleEndNanos >= 0 || !mayPractise()) {
+      dropSample();
+      return Long.MAX_VALUE;
+    }
+    if (take == null) {
+      // Tasks that stop their leader never get this far, so they stop no follower.
+      if (leadersNanos == 0 || now - nextTakeNanos < 0 || !node.practiceTurn().take(this)) {
+        return GAP_MILLIS;
+      }
+      take = new Take(group, spec, node, held.store());
+    }
+    if (take.step()) {
+      return 0;
+    }
+    judge(take.busyNanos());
+    return GAP_MILLIS;
+  }
+
+  private void judge(long ownNanos) {
+    node.delays().timeline.note("take", group.partition(), ownNanos / 1000, leadersNanos / 1000);
+    long now = node.nanos();
+    boolean keepsUp = ownNanos <= KEEPS_UP_FACTOR * leadersNanos + Sampler.BUSY_NANOS;
+    if (keepsUp || !isCold()) {
+      isBehind = !keepsUp;
+      coldUntilNanos = now;
+      restEndNanos = now + REST_NANOS;
+      dropSample();
+    } else {
+      endTake();
+      nextTakeNanos = now + GAP_MILLIS * 1_000_000;
+    }
+  }
+
+  /** Gives its sample's memory back, and says whether it had one. Any thread may call this. */
+  boolean giveUp() {
+    HeldState held = sample;
+    if (held == null || held.isClosed()) {
+      return false;
+    }
+    held.close();
+    return true;
+  }
+
+  void dropSample() {
+    var _ = giveUp();
+    sample = null;
+    leadersNanos = 0;
+    endTake();
+  }
+
+  private void endTake() {
+    take = null;
+    node.practiceTurn().giveBack(this);
+  }
+}

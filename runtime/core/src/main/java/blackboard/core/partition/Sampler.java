@@ -1,0 +1,82 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.ledger.Cue;
+import blackboard.core.progress.Phase;
+import blackboard.wire.FormatChange;
+
+/**
+ * Gives a leader's followers something for their {@link Practice}. Most triggers arrive and fire in
+ * one batch, and are in no entry. So now and then a busy leader logs a stage's before it runs them,
+ * and afterwards says how long it took.
+ */
+final class Sampler {
+  static final long PERIOD_MILLIS = 5000;
+
+  /** A run that takes a partition less holds up nobody for long, even uncompiled. */
+  static final long BUSY_NANOS = 1_000_000;
+
+  /** Partitions take turns, so that no run pays for all samples. */
+  private static final long OFFSET_MILLIS = 1931;
+
+  private static final long NO_RUN = Long.MIN_VALUE;
+
+  private final Context context;
+  private long period;
+  private long run = NO_RUN;
+  private long busyNanosAtRun;
+  private boolean wasBusy;
+  private long sampledRun = NO_RUN;
+  private long busyNanosAtSample;
+  private Cue cue = Cue.NONE;
+
+  Sampler(Context context) {
+    this.context = context;
+    period = period();
+  }
+
+  /** Called before each batch's work, with the time that the leader has worked in its term. */
+  void enter(Phase phase, long busyNanos) {
+    if (phase.version() == run) {
+      return;
+    }
+    wasBusy = run != NO_RUN && busyNanos - busyNanosAtRun >= BUSY_NANOS;
+    run = phase.version();
+    busyNanosAtRun = busyNanos;
+    if (sampledRun != NO_RUN) {
+      sampledRun = NO_RUN;
+      cue = Cue.took(busyNanos - busyNanosAtSample);
+    }
+  }
+
+  /** Whether the tasks of a stage that has just opened are to be logged first. */
+  boolean samples(long busyNanos) {
+    if (!wasBusy
+        || period == period()
+        || sampledRun != NO_RUN
+        || !cue.equals(Cue.NONE)
+        || !context.level().has(FormatChange.PRACTICE_CUES)) {
+      return false;
+    }
+    period = period();
+    sampledRun = run;
+    busyNanosAtSample = busyNanos;
+    cue = Cue.SAMPLE;
+    return true;
+  }
+
+  boolean needsEntry() {
+    return cue.equals(Cue.SAMPLE);
+  }
+
+  /** The cue for the entry that is being proposed. */
+  Cue takeCue() {
+    Cue taken = cue;
+    cue = Cue.NONE;
+    return taken;
+  }
+
+  private long period() {
+    return (context.clockMillis + context.partition * OFFSET_MILLIS) / PERIOD_MILLIS;
+  }
+}
