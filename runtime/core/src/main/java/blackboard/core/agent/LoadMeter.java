@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,14 @@ final class LoadMeter {
   Allowance allowance(Group group) {
     Gauge gauge = gauges.get(group);
     return gauge == null ? Allowance.UNLIMITED : gauge.partition.allowance();
+  }
+
+  OptionalInt work(Group group) {
+    Gauge gauge = gauges.get(group);
+    if (gauge == null) {
+      return OptionalInt.of(0);
+    }
+    return gauge.work < 0 ? OptionalInt.empty() : OptionalInt.of(aboveNoise(gauge.work));
   }
 
   long sizeBytes(Group group) {

@@ -10,6 +10,7 @@ import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /**
  * Finds out whether this node limps, by comparing its links, disk and processor with those of its
@@ -29,6 +30,7 @@ final class Checkup {
   private final Storage storage;
   private final Account memory;
   private final Owner owner;
+  private final IntSupplier busyLeads;
   private final Limp limp = new Limp();
   private final Durations syncs = new Durations();
   private boolean wasStarved;
@@ -41,7 +43,8 @@ final class Checkup {
   private int openedReplicas;
   private int loadedReplicas;
 
-  Checkup(Loop loop, Links links, Storage storage, Account memory, Owner owner) {
+  Checkup(Loop loop, Links links, Storage storage, Account memory, Owner owner, IntSupplier busyLeads) {
+    this.busyLeads = busyLeads;
     this.memory = memory;
     this.loop = loop;
     this.links = links;
@@ -124,11 +127,12 @@ final class Checkup {
             (loop.nanos() - startNanos) / 10_000 / tickedMillis,
             processor.stretchPercent(),
             Integer.MAX_VALUE);
-    int stolen = owner.level().has(FormatChange.STOLEN_TIME) ? processor.stolenPercent() : 0;
+    boolean tellsOfTheft = owner.level().has(FormatChange.STOLEN_TIME);
+    int stolen = tellsOfTheft ? processor.stolenPercent() : 0;
     boolean busy = 100 * processor.busyPercent() >= BUSY_PERCENT * (100 - stolen);
     Optional<String> before = ailment();
     var comparison =
-        new Comparison(new Vitals(roundTrip, sync, stretch, false, false, stolen), busy, partners);
+        new Comparison(new Vitals(roundTrip, sync, stretch, false, false, stolen, 0, 0), busy, partners);
     links.noteSharedStretch(Math.min(processor.stretchPercent(), comparison.usualStretchPercent()));
     limp.note(comparison.symptom(), comparison.isHalfwayToASymptom());
     if (before.isPresent() != ailment().isPresent()) {
@@ -147,6 +151,6 @@ final class Checkup {
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(
-        new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads, stolen));
+        new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads, stolen, tellsOfTheft ? busyLeads.getAsInt() : 0, tellsOfTheft ? owner.cores() : 0));
   }
 }

@@ -96,7 +96,9 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
         usual(Vitals::stretchPercent),
         false,
         false,
-        usual(Vitals::stolenPercent));
+        usual(Vitals::stolenPercent),
+ 0,
+ 0);
   }
 
   private int usual(ToIntFunction<Vitals> figure) {

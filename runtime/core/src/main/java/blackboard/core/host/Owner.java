@@ -9,6 +9,7 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** What a host needs from the node around it. Every call is on the loop thread. */
@@ -37,6 +38,16 @@ public interface Owner extends Peers {
   /** How the process has fared since this was last asked, which it will be again so much later. */
   default Processor processor(int againMillis) {
     return Processor.IDLE;
+  }
+
+  /** 0 if they are not known. */
+  default int cores() {
+    return 0;
+  }
+
+  /** The thousandths of a core that leading a group takes here, once that has been measured. */
+  default OptionalInt work(Group group) {
+    return OptionalInt.of(0);
   }
 
   /** What a local replica's rows take, without the tasks that it would have as a leader. */
