@@ -6,6 +6,7 @@ import blackboard.wire.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -179,6 +180,11 @@ public final class NioNetwork implements Network, AutoCloseable {
   public void atEndOfTurn(Runnable job) {
     requireLoopThread();
     endOfTurn.add(job);
+  }
+
+  @Override
+  public long threadNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   @Override

@@ -37,6 +37,11 @@ public interface Network extends java.util.concurrent.Executor {
   /** A monotonic clock. Any thread may call this. */
   long nanos();
 
+  /** The processor time that the calling thread has used, from any start. */
+  default long threadNanos() {
+    return nanos();
+  }
+
   /** The wall clock, which may be set either way. Any thread may call this. */
   default long epochMillis() {
     return System.currentTimeMillis();

@@ -318,6 +318,11 @@ final class LocalSpace implements Surroundings {
   }
 
   @Override
+  public long threadNanos() {
+    return parts.network().threadNanos();
+  }
+
+  @Override
   public long epochMillis() {
     // Until its program is loaded, any space may have such rules.
     long now =

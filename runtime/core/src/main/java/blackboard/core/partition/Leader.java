@@ -187,6 +187,8 @@ final class Leader {
 
   private long batch() {
     long startNanos = parts.readClock();
+    boolean isTimed = parts.sampler.isTiming();
+    long threadNanos = isTimed ? surroundings.threadNanos() : 0;
     Optional<Loaded> loaded = surroundings.program();
     long dueMillis;
     if (parts.regrouper.isUnderWay()) {
@@ -194,6 +196,9 @@ final class Leader {
       dueMillis = endSilentBatch(loaded);
     } else {
       dueMillis = runBatch(loaded, startNanos);
+    }
+    if (isTimed) {
+      parts.sampler.addBatch(surroundings.threadNanos() - threadNanos);
     }
     busyNanos += surroundings.nanos() - startNanos;
     return waitUntil(dueMillis);
@@ -438,7 +443,7 @@ final class Leader {
         && parts.opening.pass(ledger.phase(), engine, batch.mostBytes)
         && parts.isInRuns()
         && engine.hasWork()
-        && parts.sampler.samples(busyNanos)) {
+        && parts.sampler.samples()) {
       return;
     }
     if (parts.isStageOpen()) {

@@ -28,6 +28,9 @@ final class Practice {
 
   private static final double KEEPS_UP_FACTOR = 1.5;
 
+  /** A take also does what a new leader does only once. */
+  private static final long SLACK_NANOS = 3_000_000;
+
   private final Group group;
   private final SpaceSpec spec;
   private final Surroundings node;
@@ -39,6 +42,7 @@ final class Practice {
   private boolean isBehind;
   private long sampleEndNanos;
   private long leadersNanos;
+  private long ownNanos;
   private @Nullable Take take;
   private long nextTakeNanos;
   private long restEndNanos;
@@ -73,7 +77,8 @@ final class Practice {
   }
 
   private boolean mayPractise() {
-    return node.full().or(node.quota()::full).isEmpty()
+    return node.slowdown() == 1
+ && node.full().or(node.quota()::full).isEmpty()
         && node.memory().freeOldStateBytes() > 2 * node.queueBytes();
   }
 
@@ -95,17 +100,20 @@ final class Practice {
       }
       take = new Take(group, spec, node, held.store());
     }
-    if (take.step()) {
+    long threadNanos = node.threadNanos();
+    boolean goesOn = take.step();
+    ownNanos += node.threadNanos() - threadNanos;
+    if (goesOn) {
       return 0;
     }
-    judge(take.busyNanos());
+    judge();
     return GAP_MILLIS;
   }
 
-  private void judge(long ownNanos) {
+  private void judge() {
     node.delays().timeline.note("take", group.partition(), ownNanos / 1000, leadersNanos / 1000);
     long now = node.nanos();
-    boolean keepsUp = ownNanos <= KEEPS_UP_FACTOR * leadersNanos + Sampler.BUSY_NANOS;
+    boolean keepsUp = ownNanos <= KEEPS_UP_FACTOR * leadersNanos + SLACK_NANOS;
     if (keepsUp || !isCold()) {
       isBehind = !keepsUp;
       coldUntilNanos = now;
@@ -136,6 +144,7 @@ final class Practice {
 
   private void endTake() {
     take = null;
+    ownNanos = 0;
     node.practiceTurn().giveBack(this);
   }
 }

@@ -27,7 +27,7 @@ final class Sampler {
   private long busyNanosAtRun;
   private boolean wasBusy;
   private long sampledRun = NO_RUN;
-  private long busyNanosAtSample;
+  private long sampleNanos;
   private Cue cue = Cue.NONE;
 
   Sampler(Context context) {
@@ -45,12 +45,12 @@ final class Sampler {
     busyNanosAtRun = busyNanos;
     if (sampledRun != NO_RUN) {
       sampledRun = NO_RUN;
-      cue = Cue.took(busyNanos - busyNanosAtSample);
+      cue = Cue.took(sampleNanos);
     }
   }
 
   /** Whether the tasks of a stage that has just opened are to be logged first. */
-  boolean samples(long busyNanos) {
+  boolean samples() {
     if (!wasBusy
         || period == period()
         || sampledRun != NO_RUN
@@ -60,9 +60,18 @@ final class Sampler {
     }
     period = period();
     sampledRun = run;
-    busyNanosAtSample = busyNanos;
+    sampleNanos = 0;
     cue = Cue.SAMPLE;
     return true;
+  }
+
+  boolean isTiming() {
+    return sampledRun != NO_RUN;
+  }
+
+  /** It counts time on a core, since a busy machine would make any follower seem cold. */
+  void addBatch(long threadNanos) {
+    sampleNanos += threadNanos;
   }
 
   boolean needsEntry() {

@@ -111,10 +111,6 @@ final class Take implements Leadership {
     return more && ++batches < MOST_BATCHES && log.proposedBytes() < mostBytes;
   }
 
-  long busyNanos() {
-    return leader.busyNanos();
-  }
-
   private void open(int stage) {
     phase = phase.atStage(stage);
     var nothingOwed = new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of()));

@@ -12,6 +12,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public long threadNanos() {
+    return node.threadNanos();
+  }
+
+  @Override
   public long epochMillis() {
     return node.epochMillis();
   }

@@ -15,6 +15,11 @@ public interface Surroundings {
   /** A monotonic clock. */
   long nanos();
 
+  /** The processor time that the calling thread has used, from any start. */
+  default long threadNanos() {
+    return nanos();
+  }
+
   /** The wall clock. Only rules that wait for an instant depend on it. */
   long epochMillis();
 
