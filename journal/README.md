@@ -77,6 +77,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Noticing a silent node in a quarter of a second](a-quarter-of-a-second.md)
 - [Moving work off a node that limps](a-node-that-limps.md)
 - [Leads and patience follow a machine's real speed](a-machines-real-speed.md)
+- [Leads that pile up](leads-that-pile-up.md)
+- [Followers that practise](followers-that-practise.md)
 - [A partial cut: detours for posts and calls](round-a-cut-link.md)
 - [A link is up only while it delivers](a-link-must-deliver.md)
 - [A new life for a space whose partition has gone back](a-new-life.md)

@@ -464,6 +464,11 @@ final class SimNode {
     standStillNowAndThen(100 - 100 / processes, 15 * Timeline.MILLIS * processes, ++spells);
   }
 
+  /** See {@link SimProcess#spend}. */
+  void spend(long nanos) {
+    Optional.ofNullable(process).ifPresent(it -> it.spend(nanos));
+  }
+
   private void standStillNowAndThen(int percent, long mostNanos, long spell) {
     if (spell == spells && percent > 0) {
       long nanos = world.dice().spread(Timeline.MILLIS, mostNanos);

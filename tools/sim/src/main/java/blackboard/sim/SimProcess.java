@@ -278,6 +278,11 @@ final class SimProcess implements Network {
     return clockOffsetNanos + elapsedNanos();
   }
 
+  /** Has the worker's job that is running here, if any, take so long by this process's clock. */
+  void spend(long nanos) {
+    clockOffsetNanos += working ? nanos : 0;
+  }
+
   private long elapsedNanos() {
     long driftingNanos = weather.driftingNanos();
     return (long) (driftingNanos * clockRate) + timeline.nanos() - driftingNanos;

@@ -1,0 +1,55 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Rules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each node has one core, and leads two partitions whose tasks take time. */
+class BusyLeadsTest {
+  private static final int PARTITIONS = 12;
+
+  record Job(long key) {}
+
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final Script script = new Script(6, PARTITIONS, this::define);
+  private long key;
+
+  private void define(Rules rules) {
+    rules.inRuns();
+    var jobs = rules.bag(Job.class, rules.hashed(Long.class), Job::key);
+    rules.rule("work", jobs).fire((_, _) -> nodes.forEach(it -> it.spend(MILLIS)));
+  }
+
+  @Test
+  void theyStayUnlessTheTheftCostsMoreThanTheQueueAtAFollower() {
+    nodes.addAll(script.cluster.nodes());
+    work(16);
+    SimNode victim = script.leader(script.partition(1));
+    victim.stealTime(25);
+    work(4);
+    assertThat(script.health().slowNodes()).hasSize(1);
+    assertThat(leaders()).contains(victim);
+    victim.stealTime(85);
+    work(6);
+    assertThat(leaders()).doesNotContain(victim);
+  }
+
+  private void work(int seconds) {
+    long endNanos = script.world.timeline().nanos() + seconds * SECONDS;
+    for (; script.world.timeline().nanos() < endNanos; key += 100) {
+      script.await(script.space.write(LongStream.range(key, key + 100).mapToObj(Job::new).toList()));
+      script.runFor(100 * MILLIS);
+    }
+  }
+
+  private List<SimNode> leaders() {
+    return IntStream.range(0, PARTITIONS).mapToObj(it -> script.leader(script.partition(it))).toList();
+  }
+}
