@@ -44,12 +44,15 @@ class BusyLeadsTest {
   private void work(int seconds) {
     long endNanos = script.world.timeline().nanos() + seconds * SECONDS;
     for (; script.world.timeline().nanos() < endNanos; key += 100) {
-      script.await(script.space.write(LongStream.range(key, key + 100).mapToObj(Job::new).toList()));
+      script.await(
+          script.space.write(LongStream.range(key, key + 100).mapToObj(Job::new).toList()));
       script.runFor(100 * MILLIS);
     }
   }
 
   private List<SimNode> leaders() {
-    return IntStream.range(0, PARTITIONS).mapToObj(it -> script.leader(script.partition(it))).toList();
+    return IntStream.range(0, PARTITIONS)
+        .mapToObj(it -> script.leader(script.partition(it)))
+        .toList();
   }
 }

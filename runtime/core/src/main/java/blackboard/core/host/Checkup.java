@@ -43,7 +43,8 @@ final class Checkup {
   private int openedReplicas;
   private int loadedReplicas;
 
-  Checkup(Loop loop, Links links, Storage storage, Account memory, Owner owner, IntSupplier busyLeads) {
+  Checkup(
+      Loop loop, Links links, Storage storage, Account memory, Owner owner, IntSupplier busyLeads) {
     this.busyLeads = busyLeads;
     this.memory = memory;
     this.loop = loop;
@@ -132,7 +133,8 @@ final class Checkup {
     boolean busy = 100 * processor.busyPercent() >= BUSY_PERCENT * (100 - stolen);
     Optional<String> before = ailment();
     var comparison =
-        new Comparison(new Vitals(roundTrip, sync, stretch, false, false, stolen, 0, 0), busy, partners);
+        new Comparison(
+            new Vitals(roundTrip, sync, stretch, false, false, stolen, 0, 0), busy, partners);
     links.noteSharedStretch(Math.min(processor.stretchPercent(), comparison.usualStretchPercent()));
     limp.note(comparison.symptom(), comparison.isHalfwayToASymptom());
     if (before.isPresent() != ailment().isPresent()) {
@@ -151,6 +153,14 @@ final class Checkup {
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(
-        new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads, stolen, tellsOfTheft ? busyLeads.getAsInt() : 0, tellsOfTheft ? owner.cores() : 0));
+        new Vitals(
+            roundTrip,
+            toldSync,
+            stretch,
+            ailment().isPresent(),
+            takesLeads,
+            stolen,
+            tellsOfTheft ? busyLeads.getAsInt() : 0,
+            tellsOfTheft ? owner.cores() : 0));
   }
 }

@@ -97,8 +97,8 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
         false,
         false,
         usual(Vitals::stolenPercent),
- 0,
- 0);
+        0,
+        0);
   }
 
   private int usual(ToIntFunction<Vitals> figure) {

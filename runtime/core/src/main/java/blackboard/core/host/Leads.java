@@ -57,7 +57,8 @@ final class Leads {
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
               .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), own))
-              .filter(node -> toAnyone || !isBusy || pays(own, kept, links.vitalsOf(node), withOneMore(node)))
+              .filter(node ->
+                  toAnyone || !isBusy || pays(own, kept, links.vitalsOf(node), withOneMore(node)))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())
@@ -84,15 +85,18 @@ final class Leads {
   }
 
   private long withOneMore(int node) {
-    return links.vitalsOf(node).busyLeads() + untold.stream().filter(it -> it.node == node).count() + 1;
+    return links.vitalsOf(node).busyLeads()
+        + untold.stream().filter(it -> it.node == node).count()
+        + 1;
   }
 
   /**
-   * A run's work comes to all leaders at once, so a node with more busy ones than cores is slow too.
-   * That is weighed only against stolen time: any other ailment is worse than a queue.
+   * A run's work comes to all leaders at once, so a node with more busy ones than cores is slow
+   * too. That is weighed only against stolen time: any other ailment is worse than a queue.
    */
   static boolean pays(Vitals own, long ownLeads, Vitals follower, long followersLeads) {
-    return !own.limps() || Gauge.STOLEN.lag(own, follower) < LEAST_GAIN
+    return !own.limps()
+        || Gauge.STOLEN.lag(own, follower) < LEAST_GAIN
         || Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) >= 1
         || burden(follower, followersLeads) < burden(own, ownLeads);
   }

@@ -29,6 +29,14 @@ public record Vitals(
   Vitals withSyncWait(int millis) {
     return millis <= syncMillis
         ? this
-        : new Vitals(roundTripMillis, millis, stretchPercent, limps, takesLeads, stolenPercent, busyLeads, cores);
+        : new Vitals(
+            roundTripMillis,
+            millis,
+            stretchPercent,
+            limps,
+            takesLeads,
+            stolenPercent,
+            busyLeads,
+            cores);
   }
 }

@@ -456,7 +456,10 @@ final class Leader {
    * The batches stay short all the same, so that other partitions get their turns.
    */
   private boolean sharesEntryWithNext(Engine engine) {
-    if (!parts.isInRuns() || tracker.hasNews() || outgoing.hasAnswers() || parts.sampler.needsEntry()) {
+    if (!parts.isInRuns()
+        || tracker.hasNews()
+        || outgoing.hasAnswers()
+        || parts.sampler.needsEntry()) {
       return false;
     }
     Mode mode = parts.mode();

@@ -78,7 +78,7 @@ final class Practice {
 
   private boolean mayPractise() {
     return node.slowdown() == 1
- && node.full().or(node.quota()::full).isEmpty()
+        && node.full().or(node.quota()::full).isEmpty()
         && node.memory().freeOldStateBytes() > 2 * node.queueBytes();
   }
 

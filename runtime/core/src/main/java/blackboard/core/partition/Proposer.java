@@ -45,7 +45,10 @@ final class Proposer {
     if (calls.sweepDueMillis() <= context.clockMillis) {
       calls.sweep();
     }
-    if (phaseMustBeLogged || parts.sampler.needsEntry() || hasChanges() || context.clockMillis >= nextHousekeepingMillis()) {
+    if (phaseMustBeLogged
+        || parts.sampler.needsEntry()
+        || hasChanges()
+        || context.clockMillis >= nextHousekeepingMillis()) {
       parts.senders.trim();
       calls.sweep();
       propose(hasWork);
