@@ -34,6 +34,7 @@ paths:
         - { $ref: "#/components/parameters/traced" }
         - { $ref: "#/components/parameters/source" }
         - { $ref: "#/components/parameters/keep_fields" }
+        - { $ref: "#/components/parameters/expire_rows" }
       requestBody: { required: true, content: { application/octet-stream: {} } }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Space" } } } }
@@ -54,6 +55,7 @@ paths:
         - { $ref: "#/components/parameters/revision" }
         - { $ref: "#/components/parameters/hide_tuples" }
         - { $ref: "#/components/parameters/keep_fields" }
+        - { $ref: "#/components/parameters/expire_rows" }
         - { $ref: "#/components/parameters/idempotency_key" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Space" } } } }
@@ -467,6 +469,7 @@ components:
     source: { name: source, in: query, schema: { type: string, examples: [Bank.java] } }
     revision: { name: revision, in: query, schema: { type: integer, minimum: 1 } }
     keep_fields: { name: keep_fields, in: query, description: Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value., schema: { type: boolean } }
+    expire_rows: { name: expire_rows, in: query, description: Go ahead even if a new or shorter expiry removes stored rows at once., schema: { type: boolean } }
     hide_tuples: { name: hide_tuples, in: query, description: Go back even if that hides the tuples of types that the earlier program lacks., schema: { type: boolean } }
   responses:
     Error:

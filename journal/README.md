@@ -23,6 +23,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A layout's types are compared as trees, and a program settles what a text cannot](kinds-in-layouts.md)
 - [No record outlives the program that made it](records-made-from-text.md)
 - [Timers at an instant](timers-at-an-instant.md)
+- [Rows that expire](rows-that-expire.md)
 - [A deploy without a hold](a-deploy-without-a-hold.md)
 - [Secondary indexes](secondary-indexes.md)
 - [Nested records gain fields](nested-records-grow.md)

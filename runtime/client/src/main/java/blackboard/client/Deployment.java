@@ -10,9 +10,14 @@ import java.util.OptionalInt;
  * @param replicas 3, or 5 to outlive any two nodes; empty for no change in an old space, and in a
  *     new one for 3, or for 5 on 50 hosts or more
  * @param keepsFields as {@link RollbackOption#KEEP_FIELDS}, for a program that lacks stored fields
+ * @param expiresRows as {@link RollbackOption#EXPIRE_ROWS}
  */
 public record Deployment(
-    OptionalInt partitions, boolean traced, OptionalInt replicas, boolean keepsFields) {
+    OptionalInt partitions,
+    boolean traced,
+    OptionalInt replicas,
+    boolean keepsFields,
+    boolean expiresRows) {
   public static final Deployment DEFAULT = new Deployment(OptionalInt.empty(), false);
 
   public Deployment(OptionalInt partitions, boolean traced) {
@@ -20,15 +25,19 @@ public record Deployment(
   }
 
   public Deployment(OptionalInt partitions, boolean traced, OptionalInt replicas) {
-    this(partitions, traced, replicas, false);
+    this(partitions, traced, replicas, false, false);
   }
 
   public Deployment withReplicas(int count) {
-    return new Deployment(partitions, traced, OptionalInt.of(count), keepsFields);
+    return new Deployment(partitions, traced, OptionalInt.of(count), keepsFields, expiresRows);
   }
 
   public Deployment keepingFields() {
-    return new Deployment(partitions, traced, replicas, true);
+    return new Deployment(partitions, traced, replicas, true, expiresRows);
+  }
+
+  public Deployment expiringRows() {
+    return new Deployment(partitions, traced, replicas, keepsFields, true);
   }
 
   public static Deployment withPartitions(int partitions) {

@@ -12,10 +12,21 @@ public enum RollbackOption {
    * Each row, and each place in a list, keeps the fields that the earlier program lacks, whatever
    * its rules write there. That is right if they update records, and wrong if they copy or swap.
    */
-  KEEP_FIELDS;
+  KEEP_FIELDS,
+
+  /** An expiry that the present program lacks, or a shorter one, removes stored rows at once. */
+  EXPIRE_ROWS;
 
   @Internal
-  public static List<RollbackOption> chosen(boolean hidesTuples, boolean keepsFields) {
-    return Stream.of(values()).filter(it -> it == HIDE_TUPLES ? hidesTuples : keepsFields).toList();
+  public static List<RollbackOption> chosen(
+      boolean hidesTuples, boolean keepsFields, boolean expiresRows) {
+    return Stream.of(values())
+        .filter(it ->
+            switch (it) {
+              case HIDE_TUPLES -> hidesTuples;
+              case KEEP_FIELDS -> keepsFields;
+              case EXPIRE_ROWS -> expiresRows;
+            })
+        .toList();
   }
 }

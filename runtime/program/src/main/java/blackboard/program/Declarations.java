@@ -1,5 +1,8 @@
 package blackboard.program;
 
+import java.util.OptionalInt;
+import java.util.Optional;
+import java.time.Instant;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Keys;
@@ -31,11 +34,14 @@ import org.jspecify.annotations.Nullable;
 /** Collects what a program declares, and refuses its mistakes with the line that made them. */
 @SuppressWarnings("unchecked") // The compiler checked the program's types against the public API.
 public final class Declarations implements Rules {
+  private static final Duration LONGEST_AGE = Duration.ofDays(36_500);
+
   private final @Nullable Layout previous;
   private final Map<TupleType, String> typeLines = new LinkedHashMap<>();
   private final Map<TupleType, PlaceCode> placeCodes = new HashMap<>();
   private final List<RuleDraft> drafts = new ArrayList<>();
   private final List<RuleDraft> expiries = new ArrayList<>();
+  private final List<RowExpiry.Declared> rowExpiries = new ArrayList<>();
   private final List<QueryDef> queries = new ArrayList<>();
   private int nextId;
   private boolean inRuns;
@@ -68,17 +74,33 @@ public final class Declarations implements Rules {
     closed = true;
     var types = new ArrayList<>(typeLines.keySet());
     types.sort(Comparator.comparingInt(TupleType::id));
+    Layout layout = layout(types);
+    List<RuleDef> rules = rules();
     return new Schema(
         program,
-        layout(types),
+        layout,
         types,
         placeCodes,
-        rules(),
+        rules,
+        rowExpiries.stream().map(it -> finish(it, layout, rules)).toList(),
         queries,
         joiners,
         tiersInAnyOrder,
         paceMillis,
         dataVersion);
+  }
+
+  private static RowExpiry finish(RowExpiry.Declared declared, Layout layout, List<RuleDef> rules) {
+    var expiry = new RowExpiry(declared, layout);
+    if (declared.move().filter(it -> it.bag().guarded()).isPresent()) {
+      throw new ProgramException(
+          declared.line() + ": expired rows must go to a bag that no rule reads with all()");
+    }
+    if (rules.stream().anyMatch(it -> it.name().equals(expiry.name()))) {
+      throw new ProgramException(
+          declared.line() + ": a rule has this expiry's name, \"" + expiry.name() + "\"");
+    }
+    return expiry;
   }
 
   private List<RuleDef> rules() {
@@ -347,10 +369,28 @@ public final class Declarations implements Rules {
   }
 
   void expire(TupleType type, Duration age) {
-    require(type.isBag(), "only a bag's tuples can expire");
+    require(type.isBag(), "a table's rows expire by a field: expireAfter(age, time)");
     var draft = new RuleDraft(this, "expire " + type.name(), type);
     draft.after(age).fire((_, _) -> {});
     expiries.add(draft);
+  }
+
+  void expireRows(
+      TupleType table, Duration age, Field<Object, Instant> time, Optional<RowExpiry.Move> move) {
+    require(
+        !table.isBag() && rowExpiries.stream().noneMatch(it -> it.table().equals(table)),
+        table + " can have one expireAfter() with a time, and only if it is a table");
+    require(
+        !age.isNegative() && age.compareTo(LONGEST_AGE) <= 0,
+        "an age is from 0 to 36,500 days, not " + age);
+    OptionalInt field = Shapes.fieldOf(table.recordClass(), time);
+    require(field.isPresent(), "name the time by its field's accessor, as in " + table + "::at");
+    String name = table.fields().get(field.getAsInt()).getName();
+    require(
+        Sieve.showsAsStored(table.recordClass(), name),
+        "rows cannot expire by %s.%s, since the record's constructor or accessor may change it"
+            .formatted(table, name));
+    rowExpiries.add(new RowExpiry.Declared(table, age, field.getAsInt(), move, Lines.here()));
   }
 
   @Override

@@ -36,6 +36,17 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
         .toList();
   }
 
+  /** The next program's expiries that may remove stored rows which the present one keeps. */
+  public List<RowExpiry> harsherExpiries() {
+    List<RowExpiry> before = present == null ? List.of() : present.rowExpiries();
+    return next.rowExpiries().stream()
+        .filter(it -> it.table().id() < stored.types().size())
+        .filter(it ->
+            before.stream()
+                .noneMatch(old -> old.table().id() == it.table().id() && it.isNoHarsherThan(old)))
+        .toList();
+  }
+
   private boolean surelyStaysInPlace(TupleType type) {
     TupleType before = presentType(type.id());
     return present != null

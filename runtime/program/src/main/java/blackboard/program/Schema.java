@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.util.stream.Stream;
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Tuple;
@@ -25,6 +26,7 @@ public final class Schema {
   private final List<TupleType> types;
   private final Map<TupleType, PlaceCode> placeCodes;
   private final List<RuleDef> rules;
+  private final List<RowExpiry> rowExpiries;
   private final List<QueryDef> queries;
   private final List<TupleType> joiners;
   private final List<IndexKeys> indexes;
@@ -43,6 +45,7 @@ public final class Schema {
       List<TupleType> types,
       Map<TupleType, PlaceCode> placeCodes,
       List<RuleDef> rules,
+      List<RowExpiry> rowExpiries,
       List<QueryDef> queries,
       List<TupleType> joiners,
       boolean tiersInAnyOrder,
@@ -58,6 +61,7 @@ public final class Schema {
     this.types = List.copyOf(types);
     this.placeCodes = Map.copyOf(placeCodes);
     this.rules = List.copyOf(rules);
+    this.rowExpiries = rowExpiries;
     this.queries = List.copyOf(queries);
     indexes =
         types.stream().flatMap(it -> it.indexes().stream()).map(it -> it.keysIn(layout)).toList();
@@ -98,6 +102,7 @@ public final class Schema {
         types,
         placeCodes,
         one,
+        List.of(),
         queries,
         joiners,
         tiersInAnyOrder,
@@ -205,9 +210,24 @@ public final class Schema {
     return byClass.get(recordClass);
   }
 
-  /** The rules in the order of their declaration, and then one for each {@code expireAfter}. */
+  /** The rules in the order of their declaration, and then one for each bag that expires. */
   public List<RuleDef> rules() {
     return rules;
+  }
+
+  public List<RowExpiry> rowExpiries() {
+    return rowExpiries;
+  }
+
+  /** The names of all that an operator can pause. */
+  public List<String> pausableNames() {
+    return Stream.concat(
+            rules.stream().map(RuleDef::name), rowExpiries.stream().map(RowExpiry::name))
+        .toList();
+  }
+
+  public boolean readsWallClock() {
+    return !rowExpiries.isEmpty() || rules.stream().anyMatch(rule -> rule.epochMillis() != null);
   }
 
   /** How many of these tuples would start tasks. */

@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.time.Instant;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Index;
@@ -513,6 +514,23 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   @Override
   public Bag<Object, Object> expireAfter(Duration age) {
     owner.expire(this, age);
+    return this;
+  }
+
+  @Override
+  public Table<Object, Object> expireAfter(Duration age, Field<Object, Instant> time) {
+    owner.expireRows(this, age, time, Optional.empty());
+    return this;
+  }
+
+  @Override
+  public <B> Table<Object, Object> expireAfter(
+      Duration age, Field<Object, Instant> time, Bag<Object, B> expired, Function<Object, B> as) {
+    owner.require(
+        expired instanceof TupleType to && to.bag && to.belongsTo(owner) && to.placedWith(this),
+        "expired rows must go to a bag of this program that has the keys of " + name);
+    owner.expireRows(
+        this, age, time, Optional.of(new RowExpiry.Move((TupleType) expired, as::apply)));
     return this;
   }
 

@@ -75,6 +75,9 @@ public enum FormatChange {
   PROTECTED_SPACES(7),
   /** A restored space's runs may end without the timers that it has paused. */
   RUNS_PAST_PAUSED_TIMERS(7),
+
+  /** A table's rows may expire, and in runs those that are due wait in the inbox. */
+  ROW_EXPIRY(7),
   ;
 
   private final int level;

@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.client.Deployment;
 import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
@@ -111,6 +112,10 @@ final class SimClients {
 
   /** As the command does it, which may hold the space while it judges the stored tuples' keys. */
   CompletableFuture<SpaceSpec> upgradeJudged(int space, Program program) {
+    return upgradeJudged(space, program, Deployment.DEFAULT.keepingFields());
+  }
+
+  CompletableFuture<SpaceSpec> upgradeJudged(int space, Program program, Deployment options) {
     return insist(() ->
             operator()
                 .currentMap()
@@ -118,12 +123,12 @@ final class SimClients {
                   SpaceSpec now = map.space(space).orElseThrow().spec();
                   Schema next = Schema.of(program, Layout.decode(now.layout()));
                   return Deployer.to(
-                      operator(), now, cluster.jarOf(program), next, Deployer.Terms.ofDeploy(true));
+                      operator(), now, cluster.jarOf(program), next, Deployer.Terms.of(options));
                 }))
         .exceptionallyCompose(failure ->
             contested.contains(space)
                     && failure.toString().contains("changed while the deploy checked it")
-                ? upgradeJudged(space, program)
+                ? upgradeJudged(space, program, options)
                 : failedFuture(failure));
   }
 

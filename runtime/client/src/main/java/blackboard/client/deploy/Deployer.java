@@ -3,6 +3,8 @@ package blackboard.client.deploy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.client.RollbackOption;
+import blackboard.client.Deployment;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;
@@ -63,21 +65,32 @@ public final class Deployer {
    * @param mayHideTuples whether the program may leave out a type that has tuples
    * @param keepsFields whether each place keeps its newer fields where the program can {@linkplain
    *     Mixing mix} records
+   * @param mayExpireRows whether a new expiry may remove stored rows at once
    * @param isGivenUp once it says so, the program stays as it is, and only a hold is still ended
    */
   public record Terms(
-      OptionalLong token, boolean mayHideTuples, boolean keepsFields, BooleanSupplier isGivenUp) {
+      OptionalLong token,
+      boolean mayHideTuples,
+      boolean keepsFields,
+      boolean mayExpireRows,
+      BooleanSupplier isGivenUp) {
     /** Whoever deploys a program has chosen its types. */
-    public static Terms ofDeploy(boolean keepsFields) {
-      return new Terms(OptionalLong.empty(), true, keepsFields);
+    public static Terms of(Deployment options) {
+      return new Terms(
+          OptionalLong.empty(), true, options.keepsFields(), options.expiresRows(), () -> false);
     }
 
-    public Terms(OptionalLong token, boolean mayHideTuples, boolean keepsFields) {
-      this(token, mayHideTuples, keepsFields, () -> false);
+    public static Terms ofRollback(OptionalLong token, List<RollbackOption> options) {
+      return new Terms(
+          token,
+          options.contains(RollbackOption.HIDE_TUPLES),
+          options.contains(RollbackOption.KEEP_FIELDS),
+          options.contains(RollbackOption.EXPIRE_ROWS),
+          () -> false);
     }
 
     public Terms until(BooleanSupplier hasGivenUp) {
-      return new Terms(token, mayHideTuples, keepsFields, hasGivenUp);
+      return new Terms(token, mayHideTuples, keepsFields, mayExpireRows, hasGivenUp);
     }
   }
 
@@ -149,7 +162,7 @@ public final class Deployer {
    */
   public static CompletableFuture<SpaceSpec> to(
       ClientContext client, SpaceSpec old, byte[] jar, Schema next) {
-    return to(client, old, jar, next, Terms.ofDeploy(false));
+    return to(client, old, jar, next, Terms.of(Deployment.DEFAULT));
   }
 
   public static CompletableFuture<SpaceSpec> to(
@@ -196,6 +209,7 @@ public final class Deployer {
             deployer
                 .dataVersion()
                 .thenCompose(deployer::compareWithPresent)
+                .thenCompose(_ -> deployer.checkExpiries())
                 .thenCompose(_ -> deployer.attempt(MOST_ATTEMPTS)));
   }
 
@@ -228,6 +242,17 @@ public final class Deployer {
             present == null
                 ? completedFuture(true)
                 : new ProgramRoom(client, old, present, next).check().thenApply(_ -> true));
+  }
+
+  private CompletableFuture<?> checkExpiries() {
+    if (terms.mayExpireRows || change.harsherExpiries().isEmpty()) return completedFuture(true);
+    var check = new ExpiryCheck(change, client.network.epochMillis());
+    return client.onLoop(() -> {
+      OpenSpace open = client.open(old);
+      return recentVersion(open)
+          .thenCompose(version ->
+              version == NO_VERSION ? completedFuture(true) : check.on(open, version));
+    });
   }
 
   private CompletableFuture<List<Long>> taskGrowths() {
@@ -321,7 +346,7 @@ public final class Deployer {
                             earlier,
                             schema,
                             present,
-                            Terms.ofDeploy(false).until(terms.isGivenUp()))
+                            Terms.of(Deployment.DEFAULT).until(terms.isGivenUp()))
                         .commit(old)))
         .thenCompose(back -> {
           hasGoneBack = true;

@@ -1,5 +1,6 @@
 package blackboard.client.deploy;
 
+import blackboard.api.Table;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.api.Tiers;
@@ -21,6 +22,7 @@ public final class LevelCheck {
   private static final List<NewMethod> NEW_METHODS =
       List.of(
           new NewMethod(Bag.class, "refuseWrites", FormatChange.REFUSED_WRITES),
+          new NewMethod(Table.class, "expireAfter", FormatChange.ROW_EXPIRY),
           new NewMethod(Tiers.class, "inAnyOrder", FormatChange.TIERS_AHEAD),
           new NewMethod(Vectors.class, "minPlusEliminate", FormatChange.ELIMINATION_KERNEL),
           new NewMethod(Out.class, "mayEmit", FormatChange.ASKING_BEFORE_EMITS),

@@ -224,7 +224,7 @@ final class LocalSpace implements Surroundings {
   }
 
   private void publish(SpaceSpec spec, Schema schema) {
-    if (schema.rules().stream().anyMatch(rule -> rule.epochMillis() != null)) {
+    if (schema.readsWallClock()) {
       waitsForInstants = true;
     }
     loaded =

@@ -77,6 +77,7 @@ public final class Engine {
   private final TaskMemory memory;
   private final UntriedTasks overflow;
   private final TaskTurns turns;
+  private final ExpiredRows expiredRows;
 
   private boolean mayStartTasks;
   private long timerMillis;
@@ -131,6 +132,7 @@ public final class Engine {
     turns =
         new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;
+    expiredRows = new ExpiredRows(context, plan, pausedRules, room, locks, matcher);
   }
 
   public Schema schema() {
@@ -215,6 +217,10 @@ public final class Engine {
 
   public void mergeOwed() {
     standStill(matcher::mergeOwed);
+  }
+
+  public ExpiredRows expiredRows() {
+    return expiredRows;
   }
 
   public Handovers handovers() {

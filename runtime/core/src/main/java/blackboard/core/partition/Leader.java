@@ -275,6 +275,7 @@ final class Leader {
         || !tracker.heard().equals(ledger.standing())) {
       return AT_ONCE;
     }
+    dueMillis = Math.min(dueMillis, parts.sweep().map(ExpirySweep::dueMillis).orElse(dueMillis));
     return Math.min(dueMillis, Math.min(nextTimeToAct(), cutting.dueMillis()));
   }
 
@@ -424,6 +425,9 @@ final class Leader {
     if (mayServe() && !callsHadTurn) {
       calls.serve(
           engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
+    }
+    if (!engine.owesMerges()) {
+      parts.sweep().ifPresent(ExpirySweep::work);
     }
     callsHadTurn = engine.owesMerges();
   }

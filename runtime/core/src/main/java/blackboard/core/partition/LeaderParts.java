@@ -66,6 +66,7 @@ final class LeaderParts {
   final Sampler sampler;
   private final long zeroNanos;
   private @Nullable Engine engine;
+  private @Nullable ExpirySweep sweep;
   private @Nullable StagePredictor predictor;
   private int engineRevision;
 
@@ -174,6 +175,7 @@ final class LeaderParts {
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
     if (code.spec().passesPausedTimers()) next.passPausedTimers();
     engine = next;
+    sweep = new ExpirySweep(context, surroundings, room, next);
     predictor = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;
     context.revision = engineRevision;
     ages.use(schema);
@@ -204,6 +206,17 @@ final class LeaderParts {
 
   @Nullable StagePredictor predictor() {
     return mayStartTasks() ? predictor : null;
+  }
+
+  /** Rows expire only while tasks could run, and no deploy is checking the tuples. */
+  Optional<ExpirySweep> sweep() {
+    return sweep == null || sweep.isIdle() || context.held || !mayExpireRows()
+        ? Optional.empty()
+        : Optional.of(sweep);
+  }
+
+  private boolean mayExpireRows() {
+    return !ledger.phase().paused() && isAtPhasesRevision() && mode() != Mode.CUTTING;
   }
 
   boolean isAtPhasesRevision() {

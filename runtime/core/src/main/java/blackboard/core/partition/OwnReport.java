@@ -110,7 +110,8 @@ final class OwnReport {
         .objection()
         .or(() ->
             Optional.ofNullable(parts.lastEngine()).filter(Engine::isStalled).map(this::shortage))
-        .or(parts.indexBuilder::stall);
+        .or(parts.indexBuilder::stall)
+        .or(() -> parts.sweep().flatMap(ExpirySweep::stall));
   }
 
   /** What keeps this partition from being quiet, or nothing. */

@@ -330,7 +330,7 @@ public final class Exports {
           case Edit.Reclaim _ -> Stream.empty();
           case Edit.GiveBack back -> back.parcels().stream().map(Exports::returned);
           case Edit.PutBack back -> back.parcelsDueIn(state).stream().map(Exports::returned);
-          case Edit.Release _ -> Stream.empty();
+          case Edit.Release _, Edit.Expire _ -> Stream.empty();
           case Edit.Remove(Spot spot, long row) ->
               Stream.of(
                   new Content.WaitingRemoval(

@@ -180,4 +180,13 @@ public sealed interface Edit {
       return new Parcel(type, at.key().high(), at.key().low(), at.row(), tuple.bytes());
     }
   }
+
+  /** The rows of a table that had expired by some time. Its leader finds them, and no client. */
+  @Since(7)
+  record Expire(int type, List<Position> rows, long epochMillis) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      engine.expiredRows().expire(type, rows, epochMillis);
+    }
+  }
 }

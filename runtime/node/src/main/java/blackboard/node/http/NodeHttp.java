@@ -214,14 +214,14 @@ public final class NodeHttp implements AutoCloseable {
         .put(
             SPACE,
             Need.ADMIN,
-            RouteInput.parameters("partitions", "replicas", "traced", "source", "keep_fields")
+            RouteInput.parameters("partitions", "replicas", "traced", "source", "keep_fields", "expire_rows")
                 .andBody(),
             admin::deploy)
         .delete(SPACE, Need.ADMIN, admin::drop)
         .post(
             SPACE + "/rollback",
             Need.ADMIN,
-            RouteInput.parameters("revision", "hide_tuples", "keep_fields"),
+            RouteInput.parameters("revision", "hide_tuples", "keep_fields", "expire_rows"),
             admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", Need.ADMIN, call -> admin.pause(call, true))
         .post(SPACE + "/rules/{rule}/resume", Need.ADMIN, call -> admin.pause(call, false))

@@ -49,6 +49,11 @@ public final class DeployCommand implements Runnable {
           "Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value.")
   private boolean keepsFields;
 
+  @Option(
+      names = "--expire-rows",
+      description = "Go ahead even if a new or shorter expiry removes stored rows at once.")
+  private boolean expiresRows;
+
   @Parameters(paramLabel = "PROGRAM", description = "A .java file or a jar.")
   private Path program = Path.of("");
 
@@ -65,7 +70,7 @@ public final class DeployCommand implements Runnable {
                   count,
                   traced,
                   replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
-                  keepsFields));
+                  keepsFields, expiresRows));
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());

@@ -41,6 +41,11 @@ public final class RollbackCommand implements Runnable {
           "Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value.")
   private boolean keepsFields;
 
+  @Option(
+      names = "--expire-rows",
+      description = "Go ahead even if a new or shorter expiry removes stored rows at once.")
+  private boolean expiresRows;
+
   @Override
   public void run() {
     try (Blackboard connection = cluster.connect()) {
@@ -49,7 +54,7 @@ public final class RollbackCommand implements Runnable {
               space.name(),
               revision == null ? OptionalInt.empty() : OptionalInt.of(revision),
               Optional.empty(),
-              RollbackOption.chosen(hidesTuples, keepsFields));
+              RollbackOption.chosen(hidesTuples, keepsFields, expiresRows));
       System.out.printf(
           "%s runs the earlier program as revision %d%n", space.name(), spec.revision());
       try {

@@ -54,7 +54,7 @@ public final class Outputs {
     view.show(type, tuple, buffer, start);
   }
 
-  static void checkSize(TupleType type, int length) {
+  public static void checkSize(TupleType type, int length) {
     if (length > Request.MAX_TUPLE_BYTES) {
       throw new Budget.Exceeded(
           "a %s has %d bytes; the limit is %d"
