@@ -58,6 +58,7 @@ class SampleBytesTest {
           "Out.retried(",
           "Bag.index(",
           "Table.index(",
+          "Table.expireAfter(",
           "Index.",
           "OpenToWriters.",
           "Partly.",

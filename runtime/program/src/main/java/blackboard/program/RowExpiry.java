@@ -36,8 +36,8 @@ public final class RowExpiry {
     return declared.table;
   }
 
-  public Duration age() {
-    return declared.age;
+  public long ageMillis() {
+    return declared.age.toMillis();
   }
 
   public Optional<Move> move() {
@@ -47,7 +47,7 @@ public final class RowExpiry {
   /** Whether an encoded row has expired by some time. */
   public boolean isDue(byte[] row, long epochMillis) {
     Rank its = time.in(new Input(row));
-    long latestMillis = epochMillis - declared.age.toMillis();
+    long latestMillis = epochMillis - ageMillis();
     long latestSeconds = Math.floorDiv(latestMillis, 1000);
     return !its.equals(UNSET)
         && (its.whole() < latestSeconds
@@ -58,7 +58,7 @@ public final class RowExpiry {
   /** Whether it does to no row what another revision's would not have done to it by then. */
   public boolean isNoHarsherThan(RowExpiry other) {
     return declared.field == other.declared.field
-        && age().compareTo(other.age()) >= 0
+        && ageMillis() >= other.ageMillis()
         && (move().isPresent() || other.move().isEmpty());
   }
 }

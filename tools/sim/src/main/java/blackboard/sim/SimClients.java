@@ -123,7 +123,7 @@ final class SimClients {
                   SpaceSpec now = map.space(space).orElseThrow().spec();
                   Schema next = Schema.of(program, Layout.decode(now.layout()));
                   return Deployer.to(
-                      operator(), now, cluster.jarOf(program), next, Deployer.Terms.of(options));
+                      operator(), now, cluster.jarOf(program), next, Deployer.Terms.ofDeploy(options.keepsFields(), options.expiresRows()));
                 }))
         .exceptionallyCompose(failure ->
             contested.contains(space)

@@ -3,8 +3,6 @@ package blackboard.client.deploy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.RollbackOption;
-import blackboard.client.Deployment;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;
@@ -75,18 +73,13 @@ public final class Deployer {
       boolean mayExpireRows,
       BooleanSupplier isGivenUp) {
     /** Whoever deploys a program has chosen its types. */
-    public static Terms of(Deployment options) {
-      return new Terms(
-          OptionalLong.empty(), true, options.keepsFields(), options.expiresRows(), () -> false);
+    public static Terms ofDeploy(boolean keepsFields, boolean mayExpireRows) {
+      return new Terms(OptionalLong.empty(), true, keepsFields, mayExpireRows);
     }
 
-    public static Terms ofRollback(OptionalLong token, List<RollbackOption> options) {
-      return new Terms(
-          token,
-          options.contains(RollbackOption.HIDE_TUPLES),
-          options.contains(RollbackOption.KEEP_FIELDS),
-          options.contains(RollbackOption.EXPIRE_ROWS),
-          () -> false);
+    public Terms(
+        OptionalLong token, boolean mayHideTuples, boolean keepsFields, boolean mayExpireRows) {
+      this(token, mayHideTuples, keepsFields, mayExpireRows, () -> false);
     }
 
     public Terms until(BooleanSupplier hasGivenUp) {
@@ -162,7 +155,7 @@ public final class Deployer {
    */
   public static CompletableFuture<SpaceSpec> to(
       ClientContext client, SpaceSpec old, byte[] jar, Schema next) {
-    return to(client, old, jar, next, Terms.of(Deployment.DEFAULT));
+    return to(client, old, jar, next, Terms.ofDeploy(false, false));
   }
 
   public static CompletableFuture<SpaceSpec> to(
@@ -346,7 +339,7 @@ public final class Deployer {
                             earlier,
                             schema,
                             present,
-                            Terms.of(Deployment.DEFAULT).until(terms.isGivenUp()))
+                            Terms.ofDeploy(false, false).until(terms.isGivenUp()))
                         .commit(old)))
         .thenCompose(back -> {
           hasGoneBack = true;

@@ -113,7 +113,7 @@ final class ExpirySweep {
     long spentNanos = Math.min(surroundings.nanos() - startNanos, MOST_SPENT_NANOS);
     long ownNanosPerMilli = Math.max(1, room.shareOf(LOOKING_NANOS_PER_MILLI));
     restEndMillis = context.clockMillis + Math.max(1, spentNanos / ownNanosPerMilli);
-    long walkMillis = walk.expiry.age().toMillis() / WALKS_IN_AN_AGE;
+    long walkMillis = walk.expiry.ageMillis() / WALKS_IN_AN_AGE;
     walk.dueMillis =
         walk.next.equals(FIRST)
             ? walk.beganMillis + Math.clamp(walkMillis, LEAST_WALK_MILLIS, MOST_WALK_MILLIS)
