@@ -1,7 +1,7 @@
 package blackboard.api;
 
-import java.time.Instant;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Function;
 
 /** Rows {@code R}, placed by key {@code K}. A task changes rows only at keys that it names. */

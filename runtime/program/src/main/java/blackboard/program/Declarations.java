@@ -1,8 +1,5 @@
 package blackboard.program;
 
-import java.util.OptionalInt;
-import java.util.Optional;
-import java.time.Instant;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Keys;
@@ -18,6 +15,7 @@ import blackboard.program.error.ProgramException;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,6 +24,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;

@@ -1,6 +1,5 @@
 package blackboard.program;
 
-import java.util.stream.Stream;
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Tuple;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A program's types, rules and queries, checked against the space that it is for. Immutable. */

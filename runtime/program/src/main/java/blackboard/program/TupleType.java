@@ -1,6 +1,5 @@
 package blackboard.program;
 
-import java.time.Instant;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Index;
@@ -21,6 +20,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

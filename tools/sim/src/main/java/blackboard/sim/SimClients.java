@@ -3,11 +3,11 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.Deployment;
 import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
+import blackboard.client.Deployment;
 import blackboard.client.context.ClientSettings;
 import blackboard.client.deploy.Deployer;
 import blackboard.program.Layout;
@@ -123,7 +123,11 @@ final class SimClients {
                   SpaceSpec now = map.space(space).orElseThrow().spec();
                   Schema next = Schema.of(program, Layout.decode(now.layout()));
                   return Deployer.to(
-                      operator(), now, cluster.jarOf(program), next, Deployer.Terms.ofDeploy(options.keepsFields(), options.expiresRows()));
+                      operator(),
+                      now,
+                      cluster.jarOf(program),
+                      next,
+                      Deployer.Terms.ofDeploy(options.keepsFields(), options.expiresRows()));
                 }))
         .exceptionallyCompose(failure ->
             contested.contains(space)

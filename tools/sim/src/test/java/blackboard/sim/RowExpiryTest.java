@@ -5,9 +5,9 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.client.Deployment;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Saved;
 import blackboard.client.transport.Futures;
@@ -137,7 +137,8 @@ class RowExpiryTest {
 
     var expiring = new History(pace, 1, moves);
     script.await(
-        script.clients.upgradeJudged(script.spec.id(), expiring, Deployment.DEFAULT.expiringRows()));
+        script.clients.upgradeJudged(
+            script.spec.id(), expiring, Deployment.DEFAULT.expiringRows()));
     var space = script.space;
     for (int taken = 0; moves && taken < stored; ) {
       var some = script.await(space.take(Match.of(Retired.class), 500, Duration.ofSeconds(20)));
@@ -212,6 +213,8 @@ class RowExpiryTest {
   }
 
   private static List<Txn> txns(long from, long to, Instant at, int noteBytes) {
-    return LongStream.range(from, to).mapToObj(id -> new Txn(id, at, 0, new byte[noteBytes])).toList();
+    return LongStream.range(from, to)
+        .mapToObj(id -> new Txn(id, at, 0, new byte[noteBytes]))
+        .toList();
   }
 }

@@ -243,8 +243,8 @@ public final class Deployer {
     return client.onLoop(() -> {
       OpenSpace open = client.open(old);
       return recentVersion(open)
-          .thenCompose(version ->
-              version == NO_VERSION ? completedFuture(true) : check.on(open, version));
+          .thenCompose(
+              version -> version == NO_VERSION ? completedFuture(true) : check.on(open, version));
     });
   }
 

@@ -1,8 +1,8 @@
 package blackboard.client.deploy;
 
-import blackboard.api.Table;
 import blackboard.api.Bag;
 import blackboard.api.Out;
+import blackboard.api.Table;
 import blackboard.api.Tiers;
 import blackboard.api.Vectors;
 import blackboard.client.BlackboardException.Reason;

@@ -214,7 +214,8 @@ public final class NodeHttp implements AutoCloseable {
         .put(
             SPACE,
             Need.ADMIN,
-            RouteInput.parameters("partitions", "replicas", "traced", "source", "keep_fields", "expire_rows")
+            RouteInput.parameters(
+                    "partitions", "replicas", "traced", "source", "keep_fields", "expire_rows")
                 .andBody(),
             admin::deploy)
         .delete(SPACE, Need.ADMIN, admin::drop)

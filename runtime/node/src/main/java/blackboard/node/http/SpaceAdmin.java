@@ -65,7 +65,12 @@ record SpaceAdmin(
             .mapToInt(Math::toIntExact)
             .findFirst();
     var options =
-        new Deployment(partitions, call.flag("traced"), replicas, call.flag("keep_fields"), call.flag("expire_rows"));
+        new Deployment(
+            partitions,
+            call.flag("traced"),
+            replicas,
+            call.flag("keep_fields"),
+            call.flag("expire_rows"));
     return CompletableFuture.supplyAsync(() -> jar(call), mayBlock)
         .thenCompose(jar -> revise(call, as -> as.deploy(call.path("space"), jar, options)));
   }
@@ -101,7 +106,9 @@ record SpaceAdmin(
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    var options = RollbackOption.chosen(call.flag("hide_tuples"), call.flag("keep_fields"), call.flag("expire_rows"));
+    var options =
+        RollbackOption.chosen(
+            call.flag("hide_tuples"), call.flag("keep_fields"), call.flag("expire_rows"));
     return revise(
         call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey(), options));
   }

@@ -70,7 +70,8 @@ public final class DeployCommand implements Runnable {
                   count,
                   traced,
                   replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
-                  keepsFields, expiresRows));
+                  keepsFields,
+                  expiresRows));
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());
