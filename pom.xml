@@ -15,6 +15,7 @@
     <module>runtime/core</module>
     <module>runtime/legacy</module>
     <module>runtime/client</module>
+    <module>runtime/backup</module>
     <module>runtime/cli</module>
     <module>runtime/node</module>
     <module>connectors/topics</module>

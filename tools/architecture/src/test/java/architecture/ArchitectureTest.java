@@ -38,11 +38,12 @@ class ArchitectureTest {
     "topics, cli",
     "core, api wire program",
     "legacy, wire program core",
+    "backup, api wire program client core",
     "check, api wire program client",
-    "node, api wire program net web client cli core legacy",
+    "node, api wire program net web client cli core legacy backup",
     "kafka, wire program net client node topics",
     "tools, api wire program net web client cli core node check kafka",
-    "sim, api wire program client core legacy check"
+    "sim, api wire program client core legacy backup check"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     mayUse("blackboard." + module + "..", module + " " + below);

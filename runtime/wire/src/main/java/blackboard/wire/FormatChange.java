@@ -78,6 +78,8 @@ public enum FormatChange {
 
   /** A table's rows may expire, and in runs those that are due wait in the inbox. */
   ROW_EXPIRY(7),
+  /** A replica gives the rows in which two versions differ, for continuous backups. */
+  DIFFERENCES(7),
   ;
 
   private final int level;

@@ -363,6 +363,13 @@ final class Simulation {
         : completedFuture(true);
   }
 
+  private CompletableFuture<?> follow() {
+    boolean isChosen = plan.stormNanos < 10 * SECONDS && (Boolean.getBoolean("all") || plan.stormNanos % 5 == 2);
+    return isChosen
+        ? new FollowerAudit(world, cluster, clients, SPACE, () -> stopping).run()
+        : completedFuture(true);
+  }
+
   private CompletableFuture<?> copy(Session session, ReplicaSnapshots snapshots) {
     return plan.workload.traced() && world.dice().chance(0.2)
         ? session
@@ -424,6 +431,7 @@ final class Simulation {
                           trial.start(),
                           revised,
                           copy(session, snapshots),
+                          follow(),
                           grow(session),
                           retryJobs(session),
                           completeHastily(session)));

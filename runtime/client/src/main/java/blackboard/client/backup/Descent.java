@@ -20,7 +20,11 @@ public final class Descent {
    * It differs for a space that has the same name after a drop or a restore, or in another cluster.
    */
   public static String nameOf(Partitions space) {
-    return "space %d in cluster %x".formatted(space.space, space.cluster());
+    return nameOf(space.space, space.cluster());
+  }
+
+  public static String nameOf(int space, long cluster) {
+    return "space %d in cluster %x".formatted(space, cluster);
   }
 
   public static List<Memo> from(String original) {

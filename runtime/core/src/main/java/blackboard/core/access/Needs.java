@@ -46,6 +46,7 @@ public final class Needs {
               Request.ScanTrace.class,
               Request.Export.class,
               Request.ExportMemos.class,
+              Request.ExportDifference.class,
               Request.Subscribe.class,
               Request.Amend.class,
               Request.StartWatch.class,

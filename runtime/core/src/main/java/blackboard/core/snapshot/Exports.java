@@ -340,7 +340,7 @@ public final class Exports {
   }
 
   /** A late return does not: its take was final, and it is a write for a later run. */
-  private static boolean undoesTake(Edit edit) {
+  static boolean undoesTake(Edit edit) {
     return edit instanceof Edit.GiveBack || (edit instanceof Edit.PutBack back && !back.isLate());
   }
 

@@ -62,6 +62,11 @@ public final class Reads {
       case Request.Export export -> Exports.page(state, export);
       case Request.ExportDoubts export -> new DoubtList(state).export(export);
       case Request.ExportMemos export -> Memos.page(state, export);
+      case Request.ExportDifference export ->
+          Differences.page(
+              state,
+              export.since().map(it -> snapshots.get(it.version()).state(program)).orElseGet(Store::new),
+              export);
       case Request.ScanTrace trace -> {
         var events = new ArrayList<TraceEvent>();
         OptionalLong next =

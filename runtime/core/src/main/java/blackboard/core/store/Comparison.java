@@ -46,6 +46,19 @@ final class Comparison {
         new RowKey(tree + 1, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), visitor);
   }
 
+  /** Visits one tree's differences from a row on, and perhaps some false ones before that row. */
+  void visitFrom(RowKey from, Difference.Visitor visitor) {
+    int tree = from.tree();
+    patched.removeIf(key -> key.compareTo(from) < 0);
+    Difference.from(
+        from,
+        older.root(tree),
+        newer.root(tree),
+        patched.isEmpty() ? visitor : new WithPatched(tree, visitor));
+    visitPatchedBefore(
+        new RowKey(tree + 1, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), visitor);
+  }
+
   private void visitPatchedBefore(RowKey bound, Difference.Visitor visitor) {
     while (visitedCount < patched.size() && patched.get(visitedCount).compareTo(bound) <= 0) {
       RowKey key = patched.get(visitedCount++);

@@ -39,13 +39,18 @@ final class Difference {
         compareRows(before, i, after, i, visitor);
       }
     } else {
-      walk(olderRoot, newerRoot, visitor);
+      walk(new Walk(olderRoot), new Walk(newerRoot), visitor);
     }
   }
 
-  private static void walk(@Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
-    var older = new Walk(olderRoot);
-    var newer = new Walk(newerRoot);
+  /** Passes over the leaves before a row. What it visits before that row means nothing. */
+  static void from(RowKey row, @Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
+    if (olderRoot != newerRoot) {
+      walk(new Walk(olderRoot).skipTo(row), new Walk(newerRoot).skipTo(row), visitor);
+    }
+  }
+
+  private static void walk(Walk older, Walk newer, Visitor visitor) {
     while (true) {
       if (older.leaf == null && newer.leaf == null && !align(older, newer, visitor)) {
         return;
@@ -121,6 +126,16 @@ final class Difference {
       if (root != null) {
         pages.push(root);
       }
+    }
+
+    Walk skipTo(RowKey row) {
+      while (pages.peek() instanceof Branch branch) {
+        open();
+        for (int i = branch.childIndex(row.high(), row.low(), row.row()); i > 0; i--) {
+          pages.pop();
+        }
+      }
+      return this;
     }
 
     void open() {

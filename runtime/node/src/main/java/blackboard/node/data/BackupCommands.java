@@ -1,5 +1,21 @@
 package blackboard.node.data;
 
+import tools.jackson.databind.node.ObjectNode;
+import picocli.CommandLine.ArgGroup;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.time.OffsetDateTime;
+import java.time.Instant;
+import java.time.Duration;
+import java.nio.file.Files;
+import com.sun.net.httpserver.HttpServer;
+import blackboard.node.command.TimeSpan;
+import blackboard.node.command.CommandException;
+import blackboard.net.Address;
+import blackboard.client.transport.Futures;
+import blackboard.backup.Target;
+import blackboard.backup.Replay;
+import blackboard.backup.Follower;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Restore;
@@ -22,26 +38,84 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code blackboard backup} and {@code blackboard restore}. */
 @SuppressWarnings("NullAway.Init")
 public final class BackupCommands {
+  private static final Executor FILE_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("backup-", 0).daemon().factory());
+
   private BackupCommands() {}
 
   /** {@code blackboard backup}. */
   @Command(
       name = "backup",
-      description = "Saves one consistent snapshot of a live space, with its program, to a file.")
+      description =
+          "Saves one consistent snapshot of a live space to a file, or follows the space until stopped.")
   public static final class Save implements Callable<Integer> {
     @Mixin private ClusterOption cluster;
 
     @Mixin private SpaceOption spaceOption;
 
-    @Parameters(paramLabel = "FILE", description = "Replaced only once the backup is whole.")
-    private Path file;
+    @Parameters(
+        paramLabel = "FILE|TARGET",
+        description = "A file is replaced only once the backup is whole.")
+    private String place;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Following following;
 
     @Spec private CommandSpec command;
 
+    static final class Following {
+      @Option(
+          names = "--follow",
+          required = true,
+          description = "Keep a TARGET, a folder or s3://BUCKET/PREFIX, within seconds of the space.")
+      boolean isAsked;
+
+      @Option(
+          names = "--every",
+          paramLabel = "TIME",
+          converter = TimeSpan.class,
+          description = "How often to save the changes. Default: 1s.")
+      Duration every = Duration.ofSeconds(1);
+
+      @Option(
+          names = "--keep",
+          paramLabel = "TIME",
+          converter = TimeSpan.class,
+          description = "How far back a restore can go. Older states are deleted. Default: 7d.")
+      Duration keep = Duration.ofDays(7);
+
+      @Option(
+          names = "--metrics",
+          paramLabel = "HOST:PORT",
+          description = "Serve the lag at /metrics, over plain HTTP.")
+      @Nullable Address metrics;
+    }
+
     @Override
     public Integer call() throws IOException {
+      if (following != null) return follow(following);
+      if (Target.isRemote(place)) {
+        throw new CommandException("one backup goes to a file; for " + place + ", add --follow");
+      }
       try (Blackboard connection = cluster.connect()) {
-        return report(command, Backup.save(connection, spaceOption.name(), file));
+        return report(command, Backup.save(connection, spaceOption.name(), Path.of(place)));
+      }
+    }
+
+    private int follow(Following how) throws IOException {
+      String space = spaceOption.name();
+      var line = command.commandLine();
+      var report = new FollowerReport(space, line.getOut(), line.getErr());
+      HttpServer metrics = how.metrics == null ? null : report.serve(how.metrics);
+      try (Target target = Target.open(place);
+          Blackboard connection = cluster.connect()) {
+        var options = new Follower.Options(how.every, how.keep);
+        Futures.await(
+            Follower.start(connection.client(), space, target, options, FILE_THREADS, report)
+                .thenCompose(Follower::ended));
+        return 0;
+      } finally {
+        if (metrics != null) metrics.stop(0);
       }
     }
   }
@@ -79,8 +153,15 @@ public final class BackupCommands {
         description = "Keep rules and timers from changing it, until 'blackboard resume --all'.")
     private boolean isPaused;
 
-    @Parameters(paramLabel = "FILE", description = "From 'blackboard backup'.")
-    private Path file;
+    @Option(
+        names = "--at",
+        paramLabel = "INSTANT",
+        description =
+            "Of a TARGET, the last state before this, as in 2027-01-31T09:00:00Z. Default: the newest.")
+    private @Nullable OffsetDateTime at;
+
+    @Parameters(paramLabel = "FILE|TARGET", description = "From 'blackboard backup'.")
+    private String place;
 
     @Spec private CommandSpec command;
 
@@ -95,7 +176,23 @@ public final class BackupCommands {
                 Optional.ofNullable(keepsTokens),
                 isPaused,
                 command.commandLine().getErr()::println);
-        return report(command, Restore.from(file, connection, wishes));
+        if (Target.isRemote(place) || Files.isDirectory(Path.of(place))) {
+          return fromTarget(connection, wishes);
+        }
+        if (at != null && Files.exists(Path.of(place))) {
+          throw new CommandException(place + " holds just one state; --at needs a target of 'backup --follow'");
+        }
+        return report(command, Restore.from(Path.of(place), connection, wishes));
+      }
+    }
+
+    private int fromTarget(Blackboard connection, Restore.Wishes wishes) throws IOException {
+      Optional<Instant> limit = Optional.ofNullable(at).map(OffsetDateTime::toInstant);
+      try (Target target = Target.open(place);
+          Replay replay = Replay.of(target, limit, FILE_THREADS, wishes.caveats())) {
+        var summary = Futures.await(Restore.from(connection.client(), replay, wishes));
+        ObjectNode json = JsonMapper.shared().valueToTree(summary);
+        return report(command, json.put("at", replay.instant().toString()));
       }
     }
 
@@ -104,7 +201,7 @@ public final class BackupCommands {
     }
   }
 
-  private static int report(CommandSpec command, Backup.Summary summary) {
+  private static int report(CommandSpec command, Object summary) {
     command.commandLine().getOut().println(JsonMapper.shared().writeValueAsString(summary));
     return 0;
   }

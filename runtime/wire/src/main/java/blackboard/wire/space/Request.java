@@ -483,6 +483,20 @@ public sealed interface Request {
   @Since(7)
   record ExportDoubts(long version, Optional<Content.Cursor> after) implements Read {}
 
+  /**
+   * A page of the stored rows in which a version differs from an older one, or from nothing. Gets
+   * {@link Reply.Difference}.
+   *
+   * @param stamp if present, only a replica whose state of the version has this stamp answers
+   */
+  @Since(7)
+  record ExportDifference(
+      long version, OptionalLong stamp, Optional<Older> since, Optional<Content.Cursor> from)
+      implements Read {
+    @Since(7)
+    public record Older(long version, long stamp) {}
+  }
+
   /** The trace, if the space keeps one, from this time on. Gets {@link Reply.Traced}. */
   record ScanTrace(long version, long from) implements Read {}
 

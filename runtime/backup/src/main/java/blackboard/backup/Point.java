@@ -1,0 +1,73 @@
+package blackboard.backup;
+
+import blackboard.client.backup.BackupFile;
+import blackboard.core.progress.Balance;
+import blackboard.wire.codec.Since;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * One saved state of a space, and how to reach it: from the point before, or from nothing.
+ *
+ * @param epochMillis when its version had closed, so that it holds nothing from after then. It
+ *     rises with the number.
+ * @param stamps by partition, which of its replicas' states was read
+ * @param since the {@link #id} of the point before, unless this one is whole
+ * @param jar the program's, if the point is whole or the one before had another program
+ * @param holder the first of the two holders of the follower's pins
+ * @param weight what it would take to replay every step so far, in bytes
+ */
+@Since(7)
+public record Point(
+    long number,
+    long epochMillis,
+    long cluster,
+    SpaceSpec spec,
+    int replicas,
+    long version,
+    List<Long> stamps,
+    OptionalLong since,
+    Optional<byte[]> jar,
+    long holder,
+    long weight,
+    Rows rows) {
+  /** Some of a partition's differences, as its replica gave them. */
+  @Since(7)
+  public record Page(int partition, byte[] rows) {}
+
+  /** A file of pages. */
+  @Since(7)
+  record Part(List<Page> pages) {}
+
+  /** A point's pages: those of its parts, in order, and then the rest. */
+  @Since(7)
+  public record Rows(List<String> parts, List<Page> rest, long bytes) {}
+
+  public Instant instant() {
+    return Instant.ofEpochMilli(epochMillis);
+  }
+
+  /** The same for a step and for the base that has its state. */
+  long id() {
+    long id = Balance.mix(Balance.mix(Balance.mix(cluster) + spec.id()) + version);
+    for (long stamp : stamps) id = Balance.mix(id + stamp);
+    return id;
+  }
+
+  boolean isWhole() {
+    return since.isEmpty();
+  }
+
+  /** This state from nothing. */
+  Point asBase(byte[] itsJar, Rows all) {
+    return new Point(
+        number, epochMillis, cluster, spec, replicas, version, stamps, OptionalLong.empty(), Optional.of(itsJar), holder, weight, all);
+  }
+
+  BackupFile.Head head(byte[] itsJar) {
+    return new BackupFile.Head(spec, version, itsJar, cluster);
+  }
+}

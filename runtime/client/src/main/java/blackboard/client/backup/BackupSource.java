@@ -1,0 +1,24 @@
+package blackboard.client.backup;
+
+import blackboard.wire.FormatLevel;
+import java.util.OptionalInt;
+
+/**
+ * The parts of one backup, in their order. Its methods may block, and report damage as an {@link
+ * java.io.UncheckedIOException}.
+ */
+public interface BackupSource {
+  BackupFile.Head head();
+
+  /** The least level of a cluster that may hold its space. It is known after the head. */
+  FormatLevel level();
+
+  /** Whether it can hold idempotency keys and connectors' progress. Known after the head. */
+  boolean hasMemos();
+
+  /** Comes after the head. Empty if the backup is too old to say. */
+  OptionalInt replicas();
+
+  /** Contents or memos, and at last the end. */
+  BackupFile.Part next();
+}
