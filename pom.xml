@@ -20,6 +20,7 @@
     <module>runtime/node</module>
     <module>connectors/topics</module>
     <module>connectors/kafka</module>
+    <module>connectors/s3</module>
     <module>apps/meridian/rules</module>
     <module>apps/meridian/app</module>
     <module>tools/check</module>

@@ -114,7 +114,8 @@ build() (
   fi
   gather runtime/node "$fresh/lib/blackboard"
   gather connectors/kafka "$fresh"/lib/{kafka,blackboard}
-  gather tools/blackboard "$fresh"/lib/{blackboard-tools,blackboard,kafka}
+  gather connectors/s3 "$fresh"/lib/{s3,blackboard,kafka}
+  gather tools/blackboard "$fresh"/lib/{blackboard-tools,blackboard,kafka,s3}
   gather apps/meridian/app "$fresh"/lib/{meridian,kafka}
   # All of Meridian's commands share one parser, which needs the flags for topics.
   cp "$fresh"/lib/kafka/blackboard-topics-*.jar "$fresh/lib/meridian"

@@ -3,8 +3,30 @@
 rule_files:
   - blackboard-alerts.yml
   - meridian-alerts.yml
+  - backup-alerts.yml
 
 tests:
+  - name: a backup that stays behind is an alert, as is one that has stopped
+    interval: 1m
+    input_series:
+      - series: blackboard_backup_lag_seconds{space="bank"}
+        values: 1 61 121 181
+      - series: blackboard_backup_lag_seconds{space="roads"}
+        values: 1 1 70 1
+      - series: up{job="backup",instance="b"}
+        values: 1 0 0 0
+    alert_rule_test:
+      - alertname: BackupBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, space: bank }
+            exp_annotations: { summary: "The backup of bank is 2m 1s behind." }
+      - alertname: BackupDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: backup, instance: b }
+            exp_annotations: { summary: "The follower at b does not answer." }
+
   - name: a stalled run is one alert, and long runs that end are none
     interval: 1m
     input_series:

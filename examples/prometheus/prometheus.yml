@@ -1,5 +1,5 @@
-# Scrapes three nodes and one Meridian service. Put in your own addresses, and make the folder
-# monitor/ beside this file:
+# Scrapes three nodes, a Meridian service and a continuous backup. Put in your own addresses, and
+# make the folder monitor/ beside this file:
 #
 #   blackboard access add prometheus --role monitor --all-spaces --out monitor/
 
@@ -10,6 +10,7 @@ global:
 rule_files:
   - blackboard-alerts.yml
   - meridian-alerts.yml
+  - backup-alerts.yml
 
 # The rules know a server that is down by the start of its job's name.
 scrape_configs:
@@ -26,3 +27,7 @@ scrape_configs:
     authorization: { credentials_file: monitor/token }
     static_configs:
       - targets: ["routes.example.net:7080"]
+
+  - job_name: backup
+    static_configs:
+      - targets: ["backups.example.net:7190"]

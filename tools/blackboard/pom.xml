@@ -6,6 +6,7 @@
 
   <dependencies>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-kafka</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-s3</artifactId><version>${project.version}</version><scope>runtime</scope></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-tools-check</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>

@@ -39,6 +39,7 @@ class ArchitectureTest {
     "core, api wire program",
     "legacy, wire program core",
     "backup, api wire program client core",
+    "s3, backup",
     "check, api wire program client",
     "node, api wire program net web client cli core legacy backup",
     "kafka, wire program net client node topics",

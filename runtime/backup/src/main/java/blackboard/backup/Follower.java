@@ -105,6 +105,7 @@ public final class Follower {
   private BackupFile.@Nullable Head program;
   private int lostInARow;
   private boolean isKeepingUp;
+  private boolean hasJustLooked;
   private long upkeepDueMillis;
   private long baseRetryMillis = Long.MIN_VALUE;
 
@@ -192,7 +193,7 @@ public final class Follower {
   private long succeeded(long askedNanos, Optional<Point> saved) {
     lostInARow = 0;
     listener.covered(askedNanos, saved);
-    saved.ifPresent(this::keepUp);
+    keepUp(last.orElseThrow());
     return Math.max(0, options.every.toMillis() - (client.network.nanos() - askedNanos) / 1_000_000);
   }
 
@@ -342,7 +343,9 @@ public final class Follower {
   private void keepUp(Point point) {
     if (isKeepingUp) return;
     long nowMillis = open.partitions.millis();
-    if (nowMillis >= upkeepDueMillis) {
+    // However short the time between two looks, a base gets its turn.
+    hasJustLooked = !hasJustLooked && nowMillis >= upkeepDueMillis;
+    if (hasJustLooked) {
       upkeepDueMillis = nowMillis + Math.min(UPKEEP_MILLIS, options.keep.toMillis() / 2);
       beside(() -> inspect(point));
     } else if (base.filter(it -> !isOutgrown(it, point)).isEmpty() && nowMillis >= baseRetryMillis) {
