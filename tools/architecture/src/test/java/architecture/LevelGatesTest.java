@@ -14,6 +14,7 @@ class LevelGatesTest {
   /** These start a cluster at a level, or store, report or raise it. They gate no feature. */
   private static final Set<String> UPGRADE_MACHINERY =
       Set.of(
+          "Archive",
           "BackupFile",
           "Clients",
           "Context",

@@ -94,7 +94,7 @@ final class FollowerAudit {
     long nowMillis = saved.points.stream().mapToLong(Point::epochMillis).reduce(clients.process.epochMillis(), Math::max);
     Coverage coverage = world.coverage();
     coverage.add("backups: followed points compared", saved.check(target, nowMillis - options.keep().toMillis()));
-    coverage.add("backups: followed points saved whole", (int) saved.points.stream().filter(it -> it.since().isEmpty()).count());
+    coverage.add("backups: followed points saved whole", saved.points.stream().filter(it -> it.since().isEmpty()).count());
     coverage.add("backups: bases saved", saved.bases.size());
     return true;
   }
