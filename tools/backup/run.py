@@ -131,7 +131,9 @@ def covered_until(port: int) -> float:
         return 0
     with HTTP.open(f"http://127.0.0.1:{port}/metrics") as reply:
         lines = reply.read().decode().splitlines()
-    return asked - next(float(it.split()[1]) for it in lines if it.startswith("blackboard_backup_lag"))
+    return asked - next(
+        float(it.split()[1]) for it in lines if it.startswith("blackboard_backup_lag")
+    )
 
 
 def catch_up(followers: dict[int, Process]) -> float:
@@ -139,7 +141,9 @@ def catch_up(followers: dict[int, Process]) -> float:
     until("the followers serve", lambda: all(map(listens, followers)))
     now = time.time()
     for port, follower in followers.items():
-        until("a follower catches up", lambda: follower.require_alive() or covered_until(port) > now)
+        until(
+            "a follower catches up", lambda: follower.require_alive() or covered_until(port) > now
+        )
     return now
 
 
@@ -197,7 +201,9 @@ def main(folder: Path, stack: ExitStack) -> None:
         brief = follow("s3://backups/brief", "--every", "100ms", "--keep", "1s")
         until("it has saved many", lambda: brief.log.read_text().count("whole state") >= 6)
         oldest = next(it for it in brief.log.read_text().splitlines() if it.startswith("{"))
-        first.refuses("no state as early", "restore", "s3://backups/brief", "--at", json.loads(oldest)["at"])
+        first.refuses(
+            "no state as early", "restore", "s3://backups/brief", "--at", json.loads(oldest)["at"]
+        )
         rivals = [brief, follow("s3://backups/brief", "--every", "100ms")]
         until("one stops", lambda: any(it.said("another follower") for it in rivals))
         first.refuses("s3://absent/bank", "restore", "s3://absent/bank")

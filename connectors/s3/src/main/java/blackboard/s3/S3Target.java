@@ -37,7 +37,9 @@ public final class S3Target implements Target {
     @Override
     public Optional<Target> open(String address) throws IOException {
       Matcher parts = ADDRESS.matcher(address);
-      return parts.matches() ? Optional.of(new S3Target(parts.group(1), parts.group(2))) : Optional.empty();
+      return parts.matches()
+          ? Optional.of(new S3Target(parts.group(1), parts.group(2)))
+          : Optional.empty();
     }
   }
 
@@ -49,7 +51,8 @@ public final class S3Target implements Target {
     this.bucket = bucket;
     prefix = path.isEmpty() ? "" : path + "/";
     // Other servers seldom have a host name for each bucket, or know AWS's trailing checksums.
-    boolean isOtherServer = System.getenv("AWS_ENDPOINT_URL") != null || System.getenv("AWS_ENDPOINT_URL_S3") != null;
+    boolean isOtherServer =
+        System.getenv("AWS_ENDPOINT_URL") != null || System.getenv("AWS_ENDPOINT_URL_S3") != null;
     s3 =
         call(() -> {
           var builder =
@@ -57,7 +60,9 @@ public final class S3Target implements Target {
                   .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE))
                   .overrideConfiguration(it -> it.apiCallAttemptTimeout(ATTEMPT));
           if (isOtherServer) {
-            builder.forcePathStyle(true).requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED);
+            builder
+                .forcePathStyle(true)
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED);
           }
           return builder.build();
         });
@@ -67,7 +72,9 @@ public final class S3Target implements Target {
   public boolean create(String folder, String name, byte[] bytes) throws IOException {
     return call(() -> {
       try {
-        s3.putObject(it -> it.bucket(bucket).key(keyOf(folder, name)).ifNoneMatch("*"), RequestBody.fromBytes(bytes));
+        s3.putObject(
+            it -> it.bucket(bucket).key(keyOf(folder, name)).ifNoneMatch("*"),
+            RequestBody.fromBytes(bytes));
         return true;
       } catch (S3Exception e) {
         if (e.statusCode() == HTTP_PRECON_FAILED) return false;
@@ -80,7 +87,9 @@ public final class S3Target implements Target {
   public Optional<byte[]> read(String folder, String name) throws IOException {
     return call(() -> {
       try {
-        return Optional.of(s3.getObjectAsBytes(it -> it.bucket(bucket).key(keyOf(folder, name))).asByteArrayUnsafe());
+        return Optional.of(
+            s3.getObjectAsBytes(it -> it.bucket(bucket).key(keyOf(folder, name)))
+                .asByteArrayUnsafe());
       } catch (NoSuchKeyException _) {
         return Optional.empty();
       }
@@ -91,7 +100,9 @@ public final class S3Target implements Target {
   public List<String> list(String folder, String after, String before) throws IOException {
     String start = keyOf(folder, "");
     return call(() ->
-        s3.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).startAfter(after.isEmpty() ? null : start + after))
+        s3
+            .listObjectsV2Paginator(it ->
+                it.bucket(bucket).prefix(start).startAfter(after.isEmpty() ? null : start + after))
             .contents()
             .stream()
             .map(it -> it.key().substring(start.length()))

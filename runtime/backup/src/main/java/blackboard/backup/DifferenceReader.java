@@ -46,7 +46,11 @@ final class DifferenceReader {
 
   /** The sink gets each partition's pages in order, on these threads, and may block. */
   DifferenceReader(
-      OpenSpace open, State wanted, Optional<State> since, Executor threads, Consumer<Point.Page> sink) {
+      OpenSpace open,
+      State wanted,
+      Optional<State> since,
+      Executor threads,
+      Consumer<Point.Page> sink) {
     this.open = open;
     this.wanted = wanted;
     this.since = since;
@@ -55,35 +59,41 @@ final class DifferenceReader {
     stamps = new AtomicLongArray(open.partitions.count);
   }
 
-  /** Reads so many partitions at a time. Even if it fails, it ends only after the sink's last call. */
+  /**
+   * Reads so many partitions at a time. Even if it fails, it ends only after the sink's last call.
+   */
   CompletableFuture<Outcome> read(int width) {
     List<CompletableFuture<Boolean>> readers =
-        Stream.generate(
-                () ->
-                    readNextPartition()
-                        .whenComplete((_, failure) -> hasFailed.compareAndSet(false, failure != null)))
+        Stream.generate(() ->
+                readNextPartition()
+                    .whenComplete((_, failure) -> hasFailed.compareAndSet(false, failure != null)))
             .limit(width)
             .toList();
     return Futures.ended(readers)
         .thenCompose(_ -> Futures.all(readers))
-        .thenApply(
-            _ -> new Outcome(IntStream.range(0, stamps.length()).mapToObj(stamps::get).toList(), isIdle.get()));
+        .thenApply(_ ->
+            new Outcome(
+                IntStream.range(0, stamps.length()).mapToObj(stamps::get).toList(), isIdle.get()));
   }
 
   private CompletableFuture<Boolean> readNextPartition() {
     int partition = nextPartition.getAndIncrement();
     if (partition >= open.partitions.count) return completedFuture(true);
     OptionalLong stamp =
-        wanted.stamps.isEmpty() ? OptionalLong.empty() : OptionalLong.of(wanted.stamps.get(partition));
+        wanted.stamps.isEmpty()
+            ? OptionalLong.empty()
+            : OptionalLong.of(wanted.stamps.get(partition));
     return read(partition, stamp, Optional.empty());
   }
 
-  private CompletableFuture<Boolean> read(int partition, OptionalLong stamp, Optional<Content.Cursor> from) {
+  private CompletableFuture<Boolean> read(
+      int partition, OptionalLong stamp, Optional<Content.Cursor> from) {
     var request =
         new Request.ExportDifference(
             wanted.version,
             stamp,
-            since.map(it -> new Request.ExportDifference.Older(it.version, it.stamps.get(partition))),
+            since.map(
+                it -> new Request.ExportDifference.Older(it.version, it.stamps.get(partition))),
             from);
     long millis = open.client.settings.timeoutMillis();
     return open.client

@@ -1,7 +1,7 @@
 package blackboard.backup;
 
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -63,7 +63,8 @@ final class Download {
       return followSteps(limit, 0, bases);
     }
     if (damage != null) {
-      throw new IOException(damage.getMessage() + ", and no earlier state is good" + laterStates(limit, bases));
+      throw new IOException(
+          damage.getMessage() + ", and no earlier state is good" + laterStates(limit, bases));
     }
     throw new IOException(
         bases.isEmpty()
@@ -80,14 +81,16 @@ final class Download {
     }
   }
 
-  private Reached followSteps(Instant limit, long after, List<Archive.Base> bases) throws IOException {
+  private Reached followSteps(Instant limit, long after, List<Archive.Base> bases)
+      throws IOException {
     long lastNumber =
         LongStream.concat(
                 archive.stepsAfter(after).stream().mapToLong(it -> it),
                 bases.stream().mapToLong(Archive.Base::number))
             .max()
             .orElse(after);
-    var steps = new Ahead<>(LongStream.rangeClosed(after + 1, lastNumber).iterator(), archive::step);
+    var steps =
+        new Ahead<>(LongStream.rangeClosed(after + 1, lastNumber).iterator(), archive::step);
     try {
       // Times rise by whole milliseconds, so no step can follow one that is so near the limit.
       while (steps.hasNext() && !reached().point.instant().plusMillis(1).isAfter(limit)) {

@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A target in a file system that has hard links, since only a link refuses a name that is taken. */
+/**
+ * A target in a file system that has hard links, since only a link refuses a name that is taken.
+ */
 public record FolderTarget(Path root) implements Target {
   private static final String PARTIAL = ".partial";
 

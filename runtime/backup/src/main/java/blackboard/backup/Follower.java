@@ -1,6 +1,5 @@
 package blackboard.backup;
 
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,10 +19,10 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Timings;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +108,13 @@ public final class Follower {
   private long upkeepDueMillis;
   private long baseRetryMillis = Long.MIN_VALUE;
 
-  private Follower(OpenSpace open, Archive archive, Tip tip, Options options, Executor files, Listener listener) {
+  private Follower(
+      OpenSpace open,
+      Archive archive,
+      Tip tip,
+      Options options,
+      Executor files,
+      Listener listener) {
     this.client = open.client;
     this.open = open;
     this.archive = archive;
@@ -117,7 +122,8 @@ public final class Follower {
     this.files = files;
     this.listener = listener;
     upkeep = new Upkeep(archive, options.keep.toMillis());
-    pins = new VersionPins(open, tip.newest().map(Point::holder).orElseGet(client.random::nextLong));
+    pins =
+        new VersionPins(open, tip.newest().map(Point::holder).orElseGet(client.random::nextLong));
     nextNumber = tip.nextNumber();
     lastMillis = tip.newest().map(Point::epochMillis).orElse(0L);
     weight = tip.newest().map(Point::weight).orElse(0L);
@@ -131,7 +137,12 @@ public final class Follower {
    * @param files runs what waits for the target
    */
   public static CompletableFuture<Follower> start(
-      ClientContext client, String space, Target target, Options options, Executor files, Listener listener) {
+      ClientContext client,
+      String space,
+      Target target,
+      Options options,
+      Executor files,
+      Listener listener) {
     var archive = new Archive(target);
     return FileJob.on(files, () -> Tip.of(archive, listener::setback))
         .thenCompose(tip ->
@@ -140,7 +151,8 @@ public final class Follower {
                 .thenCompose(spec ->
                     client.onLoop(() -> {
                       requireFit(client.knownMap().orElseThrow(), spec, archive, tip);
-                      var follower = new Follower(client.open(spec), archive, tip, options, files, listener);
+                      var follower =
+                          new Follower(client.open(spec), archive, tip, options, files, listener);
                       follower.begin();
                       return completedFuture(follower);
                     })));
@@ -157,7 +169,11 @@ public final class Follower {
       throw new Refused(
           Reason.INVALID,
           "%s holds the backup of another space, %s of %s cluster, whose last state is of %s; use another target, also for a restored space"
-              .formatted(archive, newest.spec().name(), newest.cluster() == map.cluster() ? "this" : "another", newest.instant()));
+              .formatted(
+                  archive,
+                  newest.spec().name(),
+                  newest.cluster() == map.cluster() ? "this" : "another",
+                  newest.instant()));
     }
   }
 
@@ -181,7 +197,8 @@ public final class Follower {
         onLoop(Futures.guarded(() -> open.reads.fresh(client.settings.timeoutMillis())), this::step)
             .handleAsync(
                 (saved, failure) -> {
-                  long pauseMillis = failure == null ? succeeded(askedNanos, saved) : failed(failure);
+                  long pauseMillis =
+                      failure == null ? succeeded(askedNanos, saved) : failed(failure);
                   client.network.schedule(pauseMillis, this::takeTurn);
                   return true;
                 },
@@ -194,7 +211,8 @@ public final class Follower {
     lostInARow = 0;
     listener.covered(askedNanos, saved);
     keepUp(last.orElseThrow());
-    return Math.max(0, options.every.toMillis() - (client.network.nanos() - askedNanos) / 1_000_000);
+    return Math.max(
+        0, options.every.toMillis() - (client.network.nanos() - askedNanos) / 1_000_000);
   }
 
   /** Either of two versions may be the one that has gone, and only the new one can be replaced. */
@@ -204,7 +222,9 @@ public final class Follower {
       return RETRY_MILLIS;
     }
     if (++lostInARow > 1) {
-      listener.setback("the nodes no longer have the state of %s, so the next is saved whole".formatted(last.get().instant()));
+      listener.setback(
+          "the nodes no longer have the state of %s, so the next is saved whole"
+              .formatted(last.get().instant()));
       pins.forget(last.get().number());
       last = Optional.empty();
     }
@@ -214,8 +234,10 @@ public final class Follower {
   /** Ends the follower unless the failure may pass. */
   private void report(Throwable failure) {
     switch (Futures.cause(failure)) {
-      case UncheckedIOException it -> listener.setback("cannot save to " + archive + ": " + it.getCause());
-      case BlackboardException it when mayPass(it.reason()) && !client.isClosed() -> listener.setback(it.getMessage());
+      case UncheckedIOException it ->
+          listener.setback("cannot save to " + archive + ": " + it.getCause());
+      case BlackboardException it when mayPass(it.reason()) && !client.isClosed() ->
+          listener.setback(it.getMessage());
       case Throwable other -> ended.completeExceptionally(other);
     }
   }
@@ -278,11 +300,17 @@ public final class Follower {
                       version,
                       read.stamps(),
                       before.isEmpty() ? OptionalLong.empty() : OptionalLong.of(before.get().id()),
-                      before.filter(it -> it.spec().program().equals(spec.program())).isPresent() ? Optional.empty() : Optional.of(head.jar()),
+                      before.filter(it -> it.spec().program().equals(spec.program())).isPresent()
+                          ? Optional.empty()
+                          : Optional.of(head.jar()),
                       pins.firstHolder,
                       weight + rows.bytes() + STEP_WEIGHT,
                       rows);
-              boolean isAlike = before.filter(it -> it.spec().revision() == spec.revision() && it.replicas() == replicas).isPresent();
+              boolean isAlike =
+                  before
+                      .filter(it ->
+                          it.spec().revision() == spec.revision() && it.replicas() == replicas)
+                      .isPresent();
               return new Taken(point, isAlike && read.isIdle() && rows.parts().isEmpty());
             },
             client.network);
@@ -310,14 +338,17 @@ public final class Follower {
         insist(() -> archive.commit(point)),
         isOwn -> {
           if (!isOwn) {
-            throw new Refused(Reason.INVALID, "another follower is writing to " + archive + ", so this one stops");
+            throw new Refused(
+                Reason.INVALID,
+                "another follower is writing to " + archive + ", so this one stops");
           }
           nextNumber++;
           lastMillis = point.epochMillis();
           weight = point.weight();
           last = Optional.of(point);
           if (!point.isWhole()) return completedFuture(point);
-          return onLoop(insist(() -> archive.addBase(point)), _ -> completedFuture(noteBase(point)));
+          return onLoop(
+              insist(() -> archive.addBase(point)), _ -> completedFuture(noteBase(point)));
         });
   }
 
@@ -348,7 +379,8 @@ public final class Follower {
     if (hasJustLooked) {
       upkeepDueMillis = nowMillis + Math.min(UPKEEP_MILLIS, options.keep.toMillis() / 2);
       beside(() -> inspect(point));
-    } else if (base.filter(it -> !isOutgrown(it, point)).isEmpty() && nowMillis >= baseRetryMillis) {
+    } else if (base.filter(it -> !isOutgrown(it, point)).isEmpty()
+        && nowMillis >= baseRetryMillis) {
       beside(() -> addBase(point));
     }
   }
@@ -375,11 +407,15 @@ public final class Follower {
 
   private CompletableFuture<?> addBase(Point point) {
     byte[] jar = Objects.requireNonNull(program).jar();
-    var parts = new PartWriter(archive, point.number(), client.random.nextLong(), options.partBytes);
+    var parts =
+        new PartWriter(archive, point.number(), client.random.nextLong(), options.partBytes);
     return Export.pinning(
-            open, point.version(), () -> readInto(parts, stateOf(point), Optional.empty(), BASE_WIDTH))
+            open,
+            point.version(),
+            () -> readInto(parts, stateOf(point), Optional.empty(), BASE_WIDTH))
         .thenApply(_ -> point.asBase(jar, parts.rows()))
-        .thenCompose(whole -> onLoop(insist(() -> archive.addBase(whole)), _ -> completedFuture(noteBase(whole))));
+        .thenCompose(whole ->
+            onLoop(insist(() -> archive.addBase(whole)), _ -> completedFuture(noteBase(whole))));
   }
 
   /** Nothing is deleted while the newest point cannot be restored. */
@@ -403,7 +439,8 @@ public final class Follower {
             client.network);
   }
 
-  private <T, R> CompletableFuture<R> onLoop(CompletableFuture<T> first, Function<T, CompletableFuture<R>> then) {
+  private <T, R> CompletableFuture<R> onLoop(
+      CompletableFuture<T> first, Function<T, CompletableFuture<R>> then) {
     return first.thenComposeAsync(then, client.network);
   }
 }

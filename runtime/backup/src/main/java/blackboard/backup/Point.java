@@ -64,7 +64,18 @@ public record Point(
   /** This state from nothing. */
   Point asBase(byte[] itsJar, Rows all) {
     return new Point(
-        number, epochMillis, cluster, spec, replicas, version, stamps, OptionalLong.empty(), Optional.of(itsJar), holder, weight, all);
+        number,
+        epochMillis,
+        cluster,
+        spec,
+        replicas,
+        version,
+        stamps,
+        OptionalLong.empty(),
+        Optional.of(itsJar),
+        holder,
+        weight,
+        all);
   }
 
   BackupFile.Head head(byte[] itsJar) {

@@ -57,11 +57,13 @@ public final class Replay implements BackupSource, Closeable {
    * @param threads read the target's files, several at a time
    * @param caveats hears of damage that did not keep it from that point
    */
-  public static Replay of(Target target, Optional<Instant> at, Executor threads, Consumer<String> caveats)
+  public static Replay of(
+      Target target, Optional<Instant> at, Executor threads, Consumer<String> caveats)
       throws IOException {
     var spool = new Spool();
     try {
-      return new Replay(spool, new Download(new Archive(target), spool, threads).until(at, caveats));
+      return new Replay(
+          spool, new Download(new Archive(target), spool, threads).until(at, caveats));
     } catch (IOException | RuntimeException e) {
       spool.close();
       throw e;
@@ -112,7 +114,8 @@ public final class Replay implements BackupSource, Closeable {
   private BackupFile.Part ending() {
     if (hasNamedOriginal) return new BackupFile.End();
     hasNamedOriginal = true;
-    return new BackupFile.Memos(0, Descent.from(Descent.nameOf(point.spec().id(), point.cluster())));
+    return new BackupFile.Memos(
+        0, Descent.from(Descent.nameOf(point.spec().id(), point.cluster())));
   }
 
   private void beginPartition() {
@@ -128,7 +131,8 @@ public final class Replay implements BackupSource, Closeable {
       Store store = spool.rebuild(number);
       if (Differences.stampOf(store) != point.stamps().get(number)) {
         throw new DamageException(
-            "the backup's rows do not add up to partition %d as it was at %s".formatted(number, instant()));
+            "the backup's rows do not add up to partition %d as it was at %s"
+                .formatted(number, instant()));
       }
       return store;
     } catch (IOException e) {

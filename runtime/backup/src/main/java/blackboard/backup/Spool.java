@@ -25,7 +25,9 @@ final class Spool implements Closeable {
   private long end;
 
   Spool() throws IOException {
-    file = FileChannel.open(Files.createTempFile("blackboard-restore", null), READ, WRITE, DELETE_ON_CLOSE);
+    file =
+        FileChannel.open(
+            Files.createTempFile("blackboard-restore", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   void add(List<Point.Page> pages) throws IOException {
@@ -38,7 +40,9 @@ final class Spool implements Closeable {
                 .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
             e);
       }
-      byPartition.computeIfAbsent(page.partition(), _ -> new ArrayList<>()).add(new Extent(end, page.rows().length));
+      byPartition
+          .computeIfAbsent(page.partition(), _ -> new ArrayList<>())
+          .add(new Extent(end, page.rows().length));
       end += page.rows().length;
     }
   }

@@ -31,7 +31,8 @@ record Tip(long nextNumber, Optional<Point> newest) {
       }
     }
     if (nextNumber > 0) {
-      throw new IOException(archive + " holds a backup of which no state can be read; use another target");
+      throw new IOException(
+          archive + " holds a backup of which no state can be read; use another target");
     }
     return new Tip(0, Optional.empty());
   }

@@ -49,6 +49,11 @@ final class VersionPins {
 
   private CompletableFuture<?> pin(long holder, long version) {
     return open.reads.pin(
-        version, holder, 0, open.partitions.count, PIN_MILLIS, open.client.settings.timeoutMillis());
+        version,
+        holder,
+        0,
+        open.partitions.count,
+        PIN_MILLIS,
+        open.client.settings.timeoutMillis());
   }
 }

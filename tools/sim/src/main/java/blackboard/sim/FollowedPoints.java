@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import blackboard.core.control.OperatorChanges;
 import static blackboard.sim.ReplicaSnapshots.REPLIES;
 import static blackboard.sim.ReplicaSnapshots.REQUESTS;
 
@@ -10,6 +9,7 @@ import blackboard.backup.Replay;
 import blackboard.backup.Target;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Descent;
+import blackboard.core.control.OperatorChanges;
 import blackboard.program.Layout;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
@@ -54,7 +54,8 @@ final class FollowedPoints implements Follower.Listener {
   public void covered(long untilNanos, Optional<Point> saved) {
     turns++;
     saved.ifPresent(point -> {
-      world.note("the follower saves point %d, of version %d".formatted(point.number(), point.version()));
+      world.note(
+          "the follower saves point %d, of version %d".formatted(point.number(), point.version()));
       points.add(point);
       try {
         truths.add(new Truth(point, fullBackupOf(point)));
@@ -77,7 +78,8 @@ final class FollowedPoints implements Follower.Listener {
 
   /** Returns how many points it has compared: all from a time on, whose replicas could be asked. */
   int check(Target target, long fromEpochMillis) {
-    List<Truth> kept = truths.stream().filter(it -> it.point.epochMillis() >= fromEpochMillis).toList();
+    List<Truth> kept =
+        truths.stream().filter(it -> it.point.epochMillis() >= fromEpochMillis).toList();
     for (Truth truth : kept) {
       var at = Optional.of(truth.point.instant());
       try (Replay replay = Replay.of(target, at, Runnable::run, it -> fail(truth, it))) {
@@ -99,12 +101,14 @@ final class FollowedPoints implements Follower.Listener {
   }
 
   private static void fail(Truth truth, String why) {
-    throw new SimulationFailure("point %d of a continuous backup is wrong: %s".formatted(truth.point.number(), why));
+    throw new SimulationFailure(
+        "point %d of a continuous backup is wrong: %s".formatted(truth.point.number(), why));
   }
 
   private List<ByteBuffer> fullBackupOf(Point point) {
     long version = point.version();
-    List<Integer> types = Layout.decode(point.spec().layout()).types().stream().map(Layout.Type::id).toList();
+    List<Integer> types =
+        Layout.decode(point.spec().layout()).types().stream().map(Layout.Type::id).toList();
     List<ByteBuffer> parts = new ArrayList<>();
     for (int partition = 0; partition < point.spec().partitions(); partition++) {
       Function<Request.Read, Reply> replica = replicaOf(point, partition);
@@ -112,11 +116,15 @@ final class FollowedPoints implements Follower.Listener {
       addPages(partition, after -> replica.apply(new Request.ExportDoubts(version, after)), parts);
       addPages(partition, after -> replica.apply(new Request.ExportMemos(version, after)), parts);
     }
-    parts.add(bytesOf(new BackupFile.Memos(0, Descent.from(Descent.nameOf(point.spec().id(), point.cluster())))));
+    parts.add(
+        bytesOf(
+            new BackupFile.Memos(
+                0, Descent.from(Descent.nameOf(point.spec().id(), point.cluster())))));
     return parts;
   }
 
-  private static void addPages(int partition, Function<Optional<Content.Cursor>, Reply> pages, List<ByteBuffer> parts) {
+  private static void addPages(
+      int partition, Function<Optional<Content.Cursor>, Reply> pages, List<ByteBuffer> parts) {
     Optional<Content.Cursor> after = Optional.empty();
     do {
       Reply page = pages.apply(after);
@@ -135,7 +143,10 @@ final class FollowedPoints implements Follower.Listener {
     var group = new Group(point.spec().id(), partition);
     var probe =
         new Request.ExportDifference(
-            point.version(), OptionalLong.of(point.stamps().get(partition)), Optional.empty(), Optional.empty());
+            point.version(),
+            OptionalLong.of(point.stamps().get(partition)),
+            Optional.empty(),
+            Optional.empty());
     for (SimNode node : cluster.nodes()) {
       if (ask(node, group, probe).filter(Reply.Difference.class::isInstance).isPresent()) {
         return request -> ask(node, group, request).orElseThrow();

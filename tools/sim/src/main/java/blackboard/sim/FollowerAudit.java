@@ -30,7 +30,12 @@ final class FollowerAudit {
   private final double failureChance;
   private final double killChance;
 
-  FollowerAudit(World world, SimCluster cluster, SimClients clients, String space, BooleanSupplier isStopping) {
+  FollowerAudit(
+      World world,
+      SimCluster cluster,
+      SimClients clients,
+      String space,
+      BooleanSupplier isStopping) {
     this.world = world;
     this.clients = clients;
     this.space = space;
@@ -53,7 +58,8 @@ final class FollowerAudit {
     }
     boolean[] isKilled = {false};
     SimTarget seen =
-        target.failing(() -> isKilled[0] || (!isStopping.getAsBoolean() && world.dice().chance(failureChance)));
+        target.failing(() ->
+            isKilled[0] || (!isStopping.getAsBoolean() && world.dice().chance(failureChance)));
     return Futures.either(
         Follower.start(clients.operator(), space, seen, options, clients.process, saved),
         follower ->
@@ -91,10 +97,17 @@ final class FollowerAudit {
 
   private boolean judge() {
     // A killed follower may have saved a later point than any that was heard of.
-    long nowMillis = saved.points.stream().mapToLong(Point::epochMillis).reduce(clients.process.epochMillis(), Math::max);
+    long nowMillis =
+        saved.points.stream()
+            .mapToLong(Point::epochMillis)
+            .reduce(clients.process.epochMillis(), Math::max);
     Coverage coverage = world.coverage();
-    coverage.add("backups: followed points compared", saved.check(target, nowMillis - options.keep().toMillis()));
-    coverage.add("backups: followed points saved whole", saved.points.stream().filter(it -> it.since().isEmpty()).count());
+    coverage.add(
+        "backups: followed points compared",
+        saved.check(target, nowMillis - options.keep().toMillis()));
+    coverage.add(
+        "backups: followed points saved whole",
+        saved.points.stream().filter(it -> it.since().isEmpty()).count());
     coverage.add("backups: bases saved", saved.bases.size());
     return true;
   }

@@ -71,7 +71,8 @@ class ContinuousBackupTest {
   }
 
   private static final int ACCOUNTS = 20;
-  private static final Follower.Options USUAL = new Follower.Options(Duration.ofMillis(500), Duration.ofDays(1));
+  private static final Follower.Options USUAL =
+      new Follower.Options(Duration.ofMillis(500), Duration.ofDays(1));
 
   private final SimTarget target = new SimTarget();
   private final List<String> caveats = new ArrayList<>();
@@ -84,7 +85,9 @@ class ContinuousBackupTest {
     script = new Script(4, 3, new Ledger(inRuns, true));
     client = script.clients.operator();
     saved = new FollowedPoints(script.world, script.cluster);
-    script.await(script.space.write(LongStream.range(0, ACCOUNTS).mapToObj(id -> new Account(id, 0)).toList()));
+    script.await(
+        script.space.write(
+            LongStream.range(0, ACCOUNTS).mapToObj(id -> new Account(id, 0)).toList()));
   }
 
   private CompletableFuture<Follower> starting(Client by, SimTarget to, Follower.Options options) {
@@ -99,7 +102,8 @@ class ContinuousBackupTest {
 
   private void catchUp() {
     int turns = saved.turns + 2;
-    assertThat(script.world.timeline().runUntil(() -> saved.turns >= turns, 100 * SECONDS)).isTrue();
+    assertThat(script.world.timeline().runUntil(() -> saved.turns >= turns, 100 * SECONDS))
+        .isTrue();
   }
 
   private void transferFor(long nanos) {
@@ -117,7 +121,11 @@ class ContinuousBackupTest {
   private AsyncSpace restore(Optional<Instant> at) throws IOException {
     String name = "copy" + names++;
     try (Replay replay = replay(at)) {
-      script.await(Restore.from(client, replay, new Restore.Wishes(Optional.of(name), OptionalInt.of(2), OptionalInt.empty())));
+      script.await(
+          Restore.from(
+              client,
+              replay,
+              new Restore.Wishes(Optional.of(name), OptionalInt.of(2), OptionalInt.empty())));
     }
     return script.await(client.space(name));
   }
@@ -191,7 +199,8 @@ class ContinuousBackupTest {
   private boolean hasLateReceipt(Point point) {
     var rows = new Store();
     point.rows().rest().forEach(page -> Differences.apply(page.rows(), rows));
-    return !rows.scan(Trees.tuples(script.space.type("Receipt").id()), row -> row.row() < Tuples.FIRST_LATE_ROW);
+    return !rows.scan(
+        Trees.tuples(script.space.type("Receipt").id()), row -> row.row() < Tuples.FIRST_LATE_ROW);
   }
 
   @Test
@@ -218,11 +227,15 @@ class ContinuousBackupTest {
   void anInstantHasNothingThatWasWrittenAfterIt() throws IOException {
     start(false);
     follow(USUAL);
-    List<SimNode> replicas = script.placement(script.partition(0)).replicas().stream().map(script.cluster::node).toList();
+    List<SimNode> replicas =
+        script.placement(script.partition(0)).replicas().stream()
+            .map(script.cluster::node)
+            .toList();
     List<Runnable> heal = replicas.stream().map(script::isolate).toList();
     script.runFor(2 * SECONDS);
     Instant before = Instant.ofEpochMilli(client.network.epochMillis());
-    var mistakes = LongStream.range(0, 20).mapToObj(id -> script.space.write(new Alarm(id))).toList();
+    var mistakes =
+        LongStream.range(0, 20).mapToObj(id -> script.space.write(new Alarm(id))).toList();
     heal.forEach(Runnable::run);
     mistakes.forEach(script::await);
     catchUp();
@@ -233,7 +246,8 @@ class ContinuousBackupTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void timersAndIdempotencyKeysAreAsAtThePointThoughTheirRowsAreOlder(boolean inRuns) throws IOException {
+  void timersAndIdempotencyKeysAreAsAtThePointThoughTheirRowsAreOlder(boolean inRuns)
+      throws IOException {
     start(inRuns);
     follow(USUAL);
     script.await(script.space.once("key").write(new Alarm(1)));
@@ -275,27 +289,32 @@ class ContinuousBackupTest {
     assertThat(saved.check(target, lastMillis - 10_000)).isGreaterThanOrEqualTo(20);
     assertThatThrownBy(() -> replay(Optional.of(Instant.ofEpochMilli(lastMillis - 25_000))))
         .hasMessageContaining("has no state as early as");
-    assertThat(target.files().keySet()).allMatch(name -> Long.parseLong(name.substring(6, 18)) > 25);
+    assertThat(target.files().keySet())
+        .allMatch(name -> Long.parseLong(name.substring(6, 18)) > 25);
   }
 
   @Test
   void anyDamagedOrMissingFileIsNamedWithTheLastGoodInstant() throws IOException {
     start(false);
-    Follower follower = follow(new Follower.Options(Duration.ofMillis(500), Duration.ofDays(1), 200, 1 << 30));
+    Follower follower =
+        follow(new Follower.Options(Duration.ofMillis(500), Duration.ofDays(1), 200, 1 << 30));
     transferFor(3 * SECONDS);
     follower.ended().complete(true);
     script.runFor(SECONDS);
     Instant good = saved.points.get(2).instant();
-    List<String> names = target.files().keySet().stream().filter(it -> it.contains("/000000000003")).toList();
+    List<String> names =
+        target.files().keySet().stream().filter(it -> it.contains("/000000000003")).toList();
     assertThat(names).hasSizeGreaterThan(1);
 
     for (String name : names) {
       byte[] sound = target.files().get(name);
       byte[] flipped = sound.clone();
       flipped[sound.length / 2] ^= 1;
-      for (byte[] bad : new byte[][] {flipped, new byte[0], target.files().lastEntry().getValue(), null}) {
+      for (byte[] bad :
+          new byte[][] {flipped, new byte[0], target.files().lastEntry().getValue(), null}) {
         target.files().compute(name, (_, _) -> bad);
-        assertThatThrownBy(() -> replay(Optional.empty())).hasMessageContainingAll(name, "--at " + good);
+        assertThatThrownBy(() -> replay(Optional.empty()))
+            .hasMessageContainingAll(name, "--at " + good);
         try (Replay replay = replay(Optional.of(good))) {
           assertThat(replay.instant()).isEqualTo(good);
         }
@@ -359,6 +378,7 @@ class ContinuousBackupTest {
   void aClusterIsFollowedOnlyOnceItsUpgradeIsFinalized() {
     script = new Script(3, 1, new Ledger(false, true), FormatLevel.FLOOR);
     saved = new FollowedPoints(script.world, script.cluster);
-    assertThat(failureOf(starting(script.clients.operator(), target, USUAL))).hasMessageContaining("finalize");
+    assertThat(failureOf(starting(script.clients.operator(), target, USUAL)))
+        .hasMessageContaining("finalize");
   }
 }

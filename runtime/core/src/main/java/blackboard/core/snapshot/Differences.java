@@ -1,6 +1,5 @@
 package blackboard.core.snapshot;
 
-import java.util.Objects;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Balance;
 import blackboard.core.store.Row;
@@ -19,6 +18,7 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -88,8 +88,8 @@ public final class Differences {
 
   /**
    * Tells apart the states that replicas hold for one version. One that got a run with an image
-   * froze it later, so it may have further replies and waiting writes. A rebuilt store has the stamp
-   * of its original.
+   * froze it later, so it may have further replies and waiting writes. A rebuilt store has the
+   * stamp of its original.
    */
   public static long stampOf(Store state) {
     byte[] meta = state.get(Trees.META, 0, 0, 0);

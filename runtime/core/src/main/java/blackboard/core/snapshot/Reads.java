@@ -65,7 +65,10 @@ public final class Reads {
       case Request.ExportDifference export ->
           Differences.page(
               state,
-              export.since().map(it -> snapshots.get(it.version()).state(program)).orElseGet(Store::new),
+              export
+                  .since()
+                  .map(it -> snapshots.get(it.version()).state(program))
+                  .orElseGet(Store::new),
               export);
       case Request.ScanTrace trace -> {
         var events = new ArrayList<TraceEvent>();

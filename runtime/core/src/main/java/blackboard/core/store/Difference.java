@@ -44,7 +44,8 @@ final class Difference {
   }
 
   /** Passes over the leaves before a row. What it visits before that row means nothing. */
-  static void from(RowKey row, @Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
+  static void from(
+      RowKey row, @Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
     if (olderRoot != newerRoot) {
       walk(new Walk(olderRoot).skipTo(row), new Walk(newerRoot).skipTo(row), visitor);
     }

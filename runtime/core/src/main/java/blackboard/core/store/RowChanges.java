@@ -41,7 +41,13 @@ public final class RowChanges implements Difference.Visitor {
 
   /** Visits the changes in order while the visitor returns true, and says if it saw them all. */
   public static boolean visit(
-      Store older, Store newer, int tree, long high, long low, long row, Predicate<Change> visitor) {
+      Store older,
+      Store newer,
+      int tree,
+      long high,
+      long low,
+      long row,
+      Predicate<Change> visitor) {
     if (older.isEmpty(tree)) {
       return newer.scan(tree, high, low, row, it -> visitor.test(new Change(Kind.ADDED, it)));
     }

@@ -45,7 +45,10 @@ class DifferencesTest {
   private static List<Object> rowsOf(Store store) {
     List<Object> rows = new ArrayList<>();
     for (int tree : List.of(SMALL, LARGE)) {
-      store.scan(tree, it -> rows.add(List.of(tree, it.high(), it.low(), it.row(), ByteBuffer.wrap(it.bytes()))));
+      store.scan(
+          tree,
+          it ->
+              rows.add(List.of(tree, it.high(), it.low(), it.row(), ByteBuffer.wrap(it.bytes()))));
     }
     return rows;
   }
@@ -102,10 +105,14 @@ class DifferencesTest {
     var since = Optional.of(new ExportDifference.Older(0, stamp));
 
     assertThatThrownBy(() ->
-            Differences.page(late, late, new ExportDifference(1, OptionalLong.empty(), since, Optional.empty())))
+            Differences.page(
+                late, late, new ExportDifference(1, OptionalLong.empty(), since, Optional.empty())))
         .isInstanceOf(Refusal.class);
     assertThatThrownBy(() ->
-            Differences.page(late, early, new ExportDifference(1, OptionalLong.of(stamp), since, Optional.empty())))
+            Differences.page(
+                late,
+                early,
+                new ExportDifference(1, OptionalLong.of(stamp), since, Optional.empty())))
         .isInstanceOf(Refusal.class);
   }
 }

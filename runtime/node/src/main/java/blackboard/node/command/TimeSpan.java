@@ -12,14 +12,25 @@ import picocli.CommandLine.TypeConversionException;
 public final class TimeSpan implements ITypeConverter<Duration> {
   private static final Pattern FORM = Pattern.compile("([1-9]\\d{0,5})([a-z]+)");
   private static final Map<String, ChronoUnit> UNITS =
-      Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS, "d", ChronoUnit.DAYS);
+      Map.of(
+          "ms",
+          ChronoUnit.MILLIS,
+          "s",
+          ChronoUnit.SECONDS,
+          "m",
+          ChronoUnit.MINUTES,
+          "h",
+          ChronoUnit.HOURS,
+          "d",
+          ChronoUnit.DAYS);
 
   @Override
   public Duration convert(String text) {
     Matcher parts = FORM.matcher(text);
     ChronoUnit unit = parts.matches() ? UNITS.get(parts.group(2)) : null;
     if (unit == null) {
-      throw new TypeConversionException("'%s' is no time such as 500ms, 10s, 30m, 12h or 14d".formatted(text));
+      throw new TypeConversionException(
+          "'%s' is no time such as 500ms, 10s, 30m, 12h or 14d".formatted(text));
     }
     return Duration.of(Long.parseLong(parts.group(1)), unit);
   }

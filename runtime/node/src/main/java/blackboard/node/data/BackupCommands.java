@@ -1,32 +1,31 @@
 package blackboard.node.data;
 
-import tools.jackson.databind.node.ObjectNode;
-import picocli.CommandLine.ArgGroup;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import java.time.OffsetDateTime;
-import java.time.Instant;
-import java.time.Duration;
-import java.nio.file.Files;
-import com.sun.net.httpserver.HttpServer;
-import blackboard.node.command.TimeSpan;
-import blackboard.node.command.CommandException;
-import blackboard.net.Address;
-import blackboard.client.transport.Futures;
-import blackboard.backup.Target;
-import blackboard.backup.Replay;
 import blackboard.backup.Follower;
+import blackboard.backup.Replay;
+import blackboard.backup.Target;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Restore;
+import blackboard.client.transport.Futures;
+import blackboard.net.Address;
 import blackboard.node.command.ClusterOption;
+import blackboard.node.command.CommandException;
 import blackboard.node.command.SpaceOption;
+import blackboard.node.command.TimeSpan;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +33,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code blackboard backup} and {@code blackboard restore}. */
 @SuppressWarnings("NullAway.Init")
@@ -67,7 +67,8 @@ public final class BackupCommands {
       @Option(
           names = "--follow",
           required = true,
-          description = "Keep a TARGET, a folder or s3://BUCKET/PREFIX, within seconds of the space.")
+          description =
+              "Keep a TARGET, a folder or s3://BUCKET/PREFIX, within seconds of the space.")
       boolean isAsked;
 
       @Option(
@@ -180,7 +181,8 @@ public final class BackupCommands {
           return fromTarget(connection, wishes);
         }
         if (at != null && Files.exists(Path.of(place))) {
-          throw new CommandException(place + " holds just one state; --at needs a target of 'backup --follow'");
+          throw new CommandException(
+              place + " holds just one state; --at needs a target of 'backup --follow'");
         }
         return report(command, Restore.from(Path.of(place), connection, wishes));
       }

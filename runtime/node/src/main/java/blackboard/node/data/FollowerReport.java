@@ -15,7 +15,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Tells how a continuous backup goes: its points on stdout, its setbacks on stderr, and metrics. */
+/**
+ * Tells how a continuous backup goes: its points on stdout, its setbacks on stderr, and metrics.
+ */
 final class FollowerReport implements Follower.Listener {
   private static final long REPEAT_NANOS = 10_000_000_000L;
 
@@ -49,7 +51,13 @@ final class FollowerReport implements Follower.Listener {
   public void covered(long untilNanos, Optional<Point> saved) {
     long lagMillis = noteCovered(untilNanos, saved.filter(it -> it.since().isPresent()));
     saved
-        .map(it -> new Line(it.instant().toString(), it.version(), it.rows().bytes(), it.since().isEmpty(), lagMillis))
+        .map(it ->
+            new Line(
+                it.instant().toString(),
+                it.version(),
+                it.rows().bytes(),
+                it.since().isEmpty(),
+                lagMillis))
         .ifPresent(line -> out.println(JsonMapper.shared().writeValueAsString(line)));
   }
 
@@ -66,7 +74,8 @@ final class FollowerReport implements Follower.Listener {
       bases++;
       savedBytes += base.rows().bytes();
     }
-    tell("saved the whole state of %s, in %,d bytes".formatted(base.instant(), base.rows().bytes()));
+    tell(
+        "saved the whole state of %s, in %,d bytes".formatted(base.instant(), base.rows().bytes()));
   }
 
   @Override
@@ -114,10 +123,17 @@ final class FollowerReport implements Follower.Listener {
 
   private synchronized Metrics metrics() {
     var metrics = new Metrics();
-    metrics.gauge("blackboard_backup_lag_seconds", "The target has every write that is older than this.", space, lagSeconds());
-    metrics.counter("blackboard_backup_saved_bytes", "The rows of steps and bases.", space, savedBytes);
-    metrics.counter("blackboard_backup_bases", "How often the whole state was saved.", space, bases);
-    metrics.counter("blackboard_backup_setbacks", "Failures that the follower outlasted.", space, setbacks);
+    metrics.gauge(
+        "blackboard_backup_lag_seconds",
+        "The target has every write that is older than this.",
+        space,
+        lagSeconds());
+    metrics.counter(
+        "blackboard_backup_saved_bytes", "The rows of steps and bases.", space, savedBytes);
+    metrics.counter(
+        "blackboard_backup_bases", "How often the whole state was saved.", space, bases);
+    metrics.counter(
+        "blackboard_backup_setbacks", "Failures that the follower outlasted.", space, setbacks);
     return metrics;
   }
 }
