@@ -221,6 +221,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The cost of an update](the-cost-of-an-update.md)
 - [Repairs in a square](repairs-in-a-square.md)
 - [Rarer checkpoints, and the second sync](rarer-checkpoints.md)
+- [Checkpoints in step with the log](checkpoints-in-step.md)
 - [What an update still costs](what-an-update-still-costs.md)
 - [The service's tail and cost](the-services-tail-and-cost.md)
 - [The cost of a position](the-cost-of-a-position.md)

@@ -69,4 +69,4 @@ For that, runs that overlap are timed too. Short runs are two lengths apart, ris
 
 A second figure in the API, for the freshness that is wanted, would have let the pace be 500 ms at 40,000. It was not built, for about a tenth of the nodes' time.
 
-**Meridian's pace went to 400 ms, and back to 250.** It saved 12 to 15% of the tasks, but [both runs at 200,000](what-an-update-still-costs.md) missed the limits, for a reason that was not found.
+**Meridian's pace went to 400 ms, back to 250, and to 400 again.** It saves 12 to 15% of the tasks. Two runs at 200,000 missed the limits with it, but [the checkpoints were to blame](checkpoints-in-step.md).

@@ -10,7 +10,7 @@ A checkpoint's cost is fixed, so bytes of checkpoint for each byte of log are th
 |---|---|
 | Leave out the rows that have not changed | Not built. It needs chains of files and a new format. Shapes and other constant rows are about half of the state, so it would gain no more than a longer log. |
 | Begin checkpoints only when the log is 1.5 times the state | All groups then write together at nearly the full rate, and a light load keeps a long log for nothing. |
-| **Make the rate the eighth power of the log's share of its budget, and at least a 32nd** | Chosen. It is one line, the trickle stays steady, and the budget and the disk's sizing stay as they were. |
+| **Make the rate the eighth power of the log's share of its budget, and at least a 32nd** | Chosen, and [since replaced](checkpoints-in-step.md). It is one line, the trickle seemed steady, and the budget and the disk's sizing stay as they were. |
 
 In `StorageTest`, with a log that grows at a quarter of the checkpoints' full rate:
 

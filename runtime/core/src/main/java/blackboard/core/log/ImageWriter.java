@@ -6,7 +6,10 @@ import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a node's own checkpoints, all together no faster than a set rate. */
+/**
+ * Writes a node's own checkpoints, at a rate that follows the log's. They share its disk, so a
+ * burst of them would hold up every commit (journal/checkpoints-in-step.md).
+ */
 final class ImageWriter {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -23,6 +26,16 @@ final class ImageWriter {
 
   private static final int STEEPNESS = 8;
 
+  /** So much of its budget is logged while all groups are written once. */
+  private static final double BUDGET_PER_ROUND = 0.75;
+
+  /** Those that are written together end together, and the log grows until they have. */
+  private static final int LEAST_TURNS_PER_BUDGET = 16;
+
+  private static final double SMOOTHING_SECONDS = 2;
+
+  private static final double FULL_RATE_URGENCY = 1.25;
+
   /** Past this, the log grows faster than checkpoints at any set rate let it be trimmed. */
   private static final double UNLIMITED_URGENCY = 1.5;
 
@@ -36,7 +49,16 @@ final class ImageWriter {
   private final long bytesPerSecond;
   private long nextWriteNanos;
   private long underWayBytes;
-  private double urgency = 1;
+  private long atOnceBytes = MAX_AT_ONCE_BYTES;
+
+  /** How much of its budget the log has used. */
+  private double urgency;
+
+  /** Of the full rate. */
+  private double share = 1;
+
+  private double logBytesPerSecond;
+  private long pacedLogBytes;
   private long pacedNanos;
 
   /** What has been written beyond the share. No checkpoint begins until that is made up for. */
@@ -52,7 +74,7 @@ final class ImageWriter {
 
   /** How many more bytes of checkpoints to start now. A frozen image holds memory as it waits. */
   long roomBytes(long diskBytes) {
-    return aheadBytes > 0 ? 0 : Math.clamp(diskBytes, 1, MAX_AT_ONCE_BYTES) - underWayBytes;
+    return aheadBytes > 0 ? 0 : Math.clamp(diskBytes, 1, atOnceBytes) - underWayBytes;
   }
 
   static long costBytes(long sizeBytes) {
@@ -60,21 +82,31 @@ final class ImageWriter {
   }
 
   /**
-   * The share is small until the log is well on its way to its budget. A checkpoint costs the same
-   * whenever it is written, so each should free much log (journal/rarer-checkpoints.md).
+   * Sets the rate by how fast the log grows. Its length counts only once that has failed to keep it
+   * within its budget: a rate that followed the length would repeat each round's bursts in the next.
+   *
+   * @param appendedBytes all that has been logged
+   * @param roundBytes the size of all groups' checkpoints
    */
-  private static double shareOfRate(double urgency) {
-    return Math.clamp(StrictMath.pow(urgency, STEEPNESS), LEAST_SHARE, 1);
-  }
-
-  /** Sets how much of its budget the log has used. Well above 1, there is no limit to the rate. */
-  void pace(double newUrgency) {
-    urgency = newUrgency;
+  void pace(long appendedBytes, long logBytes, long budgetBytes, long roundBytes) {
     long now = loop.nanos();
-    double share = shareOfRate(urgency);
-    double allowedBytes = share * bytesPerSecond * (now - pacedNanos) / 1e9;
-    aheadBytes = share < LEAST_SHARE_OF_ONE ? Math.max(0, aheadBytes - allowedBytes) : 0;
+    double seconds = (now - pacedNanos) / 1e9;
+    logBytesPerSecond =
+        (logBytesPerSecond * SMOOTHING_SECONDS + (appendedBytes - pacedLogBytes))
+            / (SMOOTHING_SECONDS + seconds);
     pacedNanos = now;
+    pacedLogBytes = appendedBytes;
+
+    urgency = (double) logBytes / budgetBytes;
+    double inStep = logBytesPerSecond * roundBytes / (BUDGET_PER_ROUND * budgetBytes);
+    double overdue = StrictMath.pow(urgency / FULL_RATE_URGENCY, STEEPNESS);
+    share = Math.clamp(Math.max(inStep / bytesPerSecond, overdue), LEAST_SHARE, 1);
+    atOnceBytes =
+        urgency > 1
+            ? MAX_AT_ONCE_BYTES
+            : Math.clamp(budgetBytes / LEAST_TURNS_PER_BUDGET, 1, MAX_AT_ONCE_BYTES);
+    double allowedBytes = share * bytesPerSecond * seconds;
+    aheadBytes = share < LEAST_SHARE_OF_ONE ? Math.max(0, aheadBytes - allowedBytes) : 0;
   }
 
   Copy write(Image image, CheckpointWriter target, Consumer<Boolean> done) {
@@ -161,7 +193,7 @@ final class ImageWriter {
         return;
       }
       long now = loop.nanos();
-      double rate = bytesPerSecond * Math.max(shareOfRate(urgency), LEAST_SHARE_OF_ONE);
+      double rate = bytesPerSecond * Math.max(share, LEAST_SHARE_OF_ONE);
       aheadBytes += stepBytes;
       long costNanos = urgency > UNLIMITED_URGENCY ? 0 : (long) (stepBytes * 1e9 / rate);
       // The piece's own time counts towards its share.

@@ -44,6 +44,7 @@ final class SharedLog {
   private Syncer.@Nullable Batch batch;
   private long durablePosition;
   private long unsyncedBytes;
+  private long appendedBytes;
   private boolean flushDue;
   private boolean retryDue;
   private boolean closed;
@@ -166,6 +167,11 @@ final class SharedLog {
     return closedBytes + headOffset;
   }
 
+  /** All that it has been given since the node started. */
+  long appendedBytes() {
+    return appendedBytes;
+  }
+
   int segmentCount() {
     return segments.size();
   }
@@ -232,6 +238,7 @@ final class SharedLog {
     long frameBytes = (long) Frames.HEAD_BYTES + prefix.length + body.length;
     headOffset += frameBytes;
     unsyncedBytes += frameBytes;
+    appendedBytes += frameBytes;
     flushSoon();
     return position;
   }

@@ -349,9 +349,7 @@ public final class Storage implements AutoCloseable {
     long usualBytes = allowedLogBytes(checkpointBytes() / 2);
     long budgetBytes = allowedLogBytes(2 * checkpointBytes());
     trim(usualBytes, budgetBytes);
-    // A light load gets a short log from slow checkpoints. A heavy one lengthens the log, which
-    // makes them both faster and rarer.
-    images.pace((double) Math.max(log.sizeBytes(), usualBytes) / budgetBytes);
+    images.pace(log.appendedBytes(), log.sizeBytes(), budgetBytes, checkpointBytes());
     return now - nextCheckpointNanos >= 0 ? chooseCheckpoints(usualBytes, budgetBytes) : List.of();
   }
 

@@ -10,10 +10,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -281,6 +283,38 @@ class StorageTest {
     }
     assertThat(checkpointBytes[0] - stateBytes).isLessThan(logBytes * 8 / 10);
     assertThat(mostBytes).isLessThan(4L * stateBytes);
+  }
+
+  /** All groups begin with checkpoints of one age, as after a load. */
+  @Test
+  void checkpointsFollowASteadyLogWithoutBursts() {
+    byte[][] state = new byte[10][10_000];
+    List<GroupLog> groups =
+        IntStream.range(0, 32).mapToObj(i -> sureGroup(new Group(1, i), 1)).toList();
+    long[] bytesBySecond = new long[60];
+    int[] second = {0};
+    Consumer<GroupLog> checkpoint =
+        log ->
+            log.writeCheckpoint(
+                log.lastIndex(),
+                1,
+                META,
+                Rig.image(state),
+                _ -> bytesBySecond[second[0]] += 100_000);
+    groups.forEach(checkpoint);
+    for (int step = 0; step < 1200; step++) {
+      rig.pass(100);
+      rig.storage.dueForCheckpoint().forEach(checkpoint);
+    }
+    for (int step = 0; step < 200 * bytesBySecond.length; step++) {
+      second[0] = step / 200;
+      groups.get(step % groups.size()).append(new Entry(1, 0, new byte[1250]));
+      rig.pass(5);
+      rig.storage.dueForCheckpoint().forEach(checkpoint);
+    }
+    LongSummaryStatistics rates = LongStream.of(bytesBySecond).skip(10).summaryStatistics();
+    assertThat((double) rates.getMin()).isGreaterThan(rates.getAverage() / 2);
+    assertThat((double) rates.getMax()).isLessThan(rates.getAverage() * 3 / 2);
   }
 
   @Test
