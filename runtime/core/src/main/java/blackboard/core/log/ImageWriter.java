@@ -83,7 +83,8 @@ final class ImageWriter {
 
   /**
    * Sets the rate by how fast the log grows. Its length counts only once that has failed to keep it
-   * within its budget: a rate that followed the length would repeat each round's bursts in the next.
+   * within its budget: a rate that followed the length would repeat each round's bursts in the
+   * next.
    *
    * @param appendedBytes all that has been logged
    * @param roundBytes the size of all groups' checkpoints
