@@ -392,7 +392,9 @@ record RandomProgram(
     }
 
     private Input anyInput() {
-      Kind kind = dice.pick(List.of(Kind.values()));
+      // Two thirds of tiered revisions work ahead and cannot use all(), so the rest use it thrice.
+      boolean makesUp = tiers > 1 && guarded >= 0 && dice.chance(0.28);
+      Kind kind = makesUp ? Kind.ALL : dice.pick(List.of(Kind.values()));
       if (kind == Kind.ALL && guarded < 0) {
         return anyInput();
       }

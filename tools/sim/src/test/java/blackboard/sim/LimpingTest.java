@@ -129,6 +129,25 @@ class LimpingTest {
     assertThat(script.leader(script.partition(0))).isSameAs(victim);
   }
 
+  /** The leader may act before its followers' beats tell of them, so one move can be in vain. */
+  @Test
+  void replicasThatSlowDownTogetherDoNotPassTheirLeadRound() {
+    work(8);
+    SimNode leader = script.leader(script.partition(0));
+    script.placement(script.partition(0)).replicas().stream()
+        .map(script.cluster::node)
+        .forEach(node -> node.stealTime(35));
+    leader.stealTime(40);
+    int moves = 0;
+    for (int tenth = 0; tenth < 200; tenth++) {
+      script.runFor(100 * MILLIS);
+      SimNode now = script.cluster.leader(script.partition(0)).orElse(leader);
+      moves += now.equals(leader) ? 0 : 1;
+      leader = now;
+    }
+    assertThat(moves).isLessThanOrEqualTo(1);
+  }
+
   @Test
   void aNodeThatKeepsRelapsingIsTriedEverMoreSeldom() {
     SimNode victim = script.leader(script.partition(0));

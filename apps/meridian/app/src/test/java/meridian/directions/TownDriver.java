@@ -17,7 +17,7 @@ import meridian.osm.RandomTown;
  * nothing of copies.
  *
  * @param weights the open segments, by their ends
- * @param evadesBans whether a car that has met a ban on its leg turns round at a junction for
+ * @param evadesBans whether a car that has met a ban turns round at the next junction for
  *     nothing, as one without a direction does
  */
 record TownDriver(
@@ -111,9 +111,11 @@ record TownDriver(
           mayStopAtNode && stops.get(passed).isNode() && stops.get(passed).to() == side.getLast();
     }
     List<Long> past = town.after(car.state.past, side.getLast());
-    boolean metBan =
-        evadesBans
-            && (town.beginsRestriction(past) || (car.state.metBan && passed == car.state.passed));
+    boolean seeksTurningPlace =
+        car.state.metBan
+            && passed == car.state.passed
+            && (town.beginsRestriction(car.state.past) || town.isMidRoad(side.getFirst()));
+    boolean metBan = evadesBans && (town.beginsRestriction(past) || seeksTurningPlace);
     int turn =
         RandomTown.turnsRound(car.state.past, side.getLast())
             ? turningMillis(car.state).orElseThrow()

@@ -4,10 +4,23 @@ import blackboard.api.Rules;
 import java.util.List;
 
 /** Doors that fail on every request, as they may on a stalled node. */
-public final class JammedDoors extends MeridianProgram {
-  public static Blueprint blueprint() {
-    return new Blueprint(List.of(2, 10, 3, 1), false, 2, 1);
+public abstract class JammedDoors extends MeridianProgram {
+  public static final class One extends JammedDoors {
+    @Override
+    public Blueprint blueprint() {
+      return new Blueprint(List.of(2, 10, 3, 1), false, 2, 1);
+    }
   }
+
+  /** As in a space that 0.6.0 made. */
+  public static final class Paired extends JammedDoors {
+    @Override
+    public Blueprint blueprint() {
+      return Blueprint.paired(List.of(1, 10, 4, 1), false);
+    }
+  }
+
+  public abstract Blueprint blueprint();
 
   @Override
   public void define(Rules rules) {

@@ -62,6 +62,7 @@ class FailuresAtASwitchTest {
   private final FeedRig rig = new FeedRig(Embedded.start());
   private final HeardLeftovers heard = new HeardLeftovers();
   private int partitions;
+  private JammedDoors doors = new JammedDoors.One();
   private Space space;
 
   @AfterEach
@@ -71,14 +72,16 @@ class FailuresAtASwitchTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3, switching, false, false",
-    "3, carrying traffic, true, true",
-    "16, switching, true, false",
-    "16, carrying traffic, false, true"
+    "3, false, switching, false, false",
+    "3, false, carrying traffic, true, true",
+    "16, false, switching, true, false",
+    "16, false, carrying traffic, false, true",
+    "16, true, switching, true, false",
+    "16, true, carrying traffic, false, true"
   })
-  void aRetryAfterTheSwitchLosesNoRow(int count, String step, boolean retired, boolean singly)
-      throws Exception {
-    serve(count);
+  void aRetryAfterTheSwitchLosesNoRow(
+      int count, boolean isPaired, String step, boolean retired, boolean singly) throws Exception {
+    serve(count, isPaired);
     long cell = firstCell();
     Match<Clique> cliques = Match.of(Clique.class).at(Names.key(cell));
     List<Clique> taken = space.readAll(cliques);
@@ -116,13 +119,14 @@ class FailuresAtASwitchTest {
     rig.ok("GET /v1/route?from=2&to=1", "");
   }
 
-  @Test
-  void aMalformedTupleHoldsUpNothingInFrontOfTheCells() throws Exception {
-    serve(16);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMalformedTupleHoldsUpNothingInFrontOfTheCells(boolean isPaired) throws Exception {
+    serve(16, isPaired);
     long cell = firstCell();
     killTheLoaderBeforeItsOrder();
     var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
-    space.write(new Delivery(Delivery.doorOf(cell, 1), List.of(malformed)));
+    space.write(new Delivery(Delivery.doorOf(cell, doors.blueprint().doors()), List.of(malformed)));
     var incident = new Incident(1, "", new long[2], 0, new long[0], 0);
     space.write(new IncidentReport(0, incident, List.of(malformed)));
     rig.ok("POST /v1/traffic", "1,2,closed");
@@ -158,9 +162,9 @@ class FailuresAtASwitchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 16})
-  void aRetryLosesNothingThatWasParkedAtAGate(int count) throws Exception {
-    serve(count);
+  @CsvSource({"3, false", "16, false", "16, true"})
+  void aRetryLosesNothingThatWasParkedAtAGate(int count, boolean isPaired) throws Exception {
+    serve(count, isPaired);
     failAtTheGateOfADeadLoader();
     rig.ok("POST /v1/traffic", "1,2,closed");
 
@@ -169,9 +173,10 @@ class FailuresAtASwitchTest {
     assertThat(heard.traffic).containsExactly(FAILED_CLOSURE);
   }
 
-  @Test
-  void norAtADoor() throws Exception {
-    serve(16);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAtADoor(boolean isPaired) throws Exception {
+    serve(16, isPaired);
     killTheLoaderBeforeItsOrder();
     withJammedDoors(() -> rig.ok("POST /v1/traffic", "1,2,closed"));
 
@@ -227,9 +232,10 @@ class FailuresAtASwitchTest {
   }
 
   /** A keyed request first goes to the retired map, to learn if it is a repeat. */
-  @Test
-  void onceALoaderHasLookedARetryStrandsNothing() throws Exception {
-    serve(16);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onceALoaderHasLookedARetryStrandsNothing(boolean isPaired) throws Exception {
+    serve(16, isPaired);
     release(LENGTH, Map.of());
     withJammedDoors(() -> rig.ok("POST /v1/traffic", "1,2,closed", "Idempotency-Key", "late"));
 
@@ -240,13 +246,13 @@ class FailuresAtASwitchTest {
   }
 
   private void withJammedDoors(Runnable traffic) {
-    rig.node.client().deploy(FeedRig.SPACE, JammedDoors.class, Deployment.DEFAULT);
+    rig.node.client().deploy(FeedRig.SPACE, doors.getClass(), Deployment.DEFAULT);
     traffic.run();
     assertThat(space.freshVersion().parked()).isPositive();
     rig.node
         .client()
         .deploy(
-            FeedRig.SPACE, ProgramMaker.of(JammedDoors.blueprint()).getClass(), Deployment.DEFAULT);
+            FeedRig.SPACE, ProgramMaker.of(doors.blueprint()).getClass(), Deployment.DEFAULT);
   }
 
   private String onlyParkedTask() {
@@ -284,9 +290,10 @@ class FailuresAtASwitchTest {
     assertThat(heard.origins).containsExactly("depot is not [2]");
   }
 
-  @Test
-  void aLoadThatFailsAfterItsOrderDoesNotPassForUndone() throws Exception {
-    serve(16);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadThatFailsAfterItsOrderDoesNotPassForUndone(boolean isPaired) throws Exception {
+    serve(16, isPaired);
     Runnable fail =
         () -> {
           orderSwitch();
@@ -321,6 +328,11 @@ class FailuresAtASwitchTest {
     var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
     long next = weights(cell).successors().orElseThrow().map();
     space.write(new Relay(cell, next, List.of(malformed), List.of()));
+  }
+
+  private void serve(int count, boolean isPaired) throws Exception {
+    doors = isPaired ? new JammedDoors.Paired() : new JammedDoors.One();
+    serve(count);
   }
 
   private void serve(int count) throws Exception {
@@ -377,7 +389,7 @@ class FailuresAtASwitchTest {
                 actions.keySet().stream()
                     .filter(now::startsWith)
                     .forEach(step -> actions.get(step).run()))
-        .layingOut(partitions < 12 ? Blueprint.WITHOUT_TIERS : JammedDoors.blueprint())
+        .layingOut(partitions < 12 ? Blueprint.WITHOUT_TIERS : doors.blueprint())
         .load(road, List.of(), true, heard);
   }
 }

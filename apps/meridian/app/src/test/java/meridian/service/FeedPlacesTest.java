@@ -94,6 +94,7 @@ class FeedPlacesTest {
 
   @ParameterizedTest
   @CsvSource({
+    "WITHOUT_TIERS, 3, WITHOUT_TIERS",
     "WITHOUT_TIERS, 8, IN_PLACE",
     "WITHOUT_TIERS, 12, IN_PLACE_WITH_DOORS",
     "PAIRED, 8, PAIRED",
@@ -121,7 +122,7 @@ class FeedPlacesTest {
           assertThat(end()).isEqualTo(first + 1);
         };
     round.run();
-    load(partitions, true, round);
+    load(partitions, after != Blueprints.WITHOUT_TIERS, round);
     assertThat(MeridianSpace.blueprint(rig.space().spec())).isEqualTo(after.blueprint);
     round.run();
   }
