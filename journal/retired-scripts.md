@@ -13,3 +13,12 @@ Each of these gave no verdict in [the last check of 0.6.0](last-check-of-0.6.md)
 | `old-closure-stays` | It can arise. `ReleasedSpaceTest.openLiftsAClosureOf010EvenAfterItIsSentAgain` is new. It takes the script's steps on a space that the real 0.1.0 left, and does not accept a warning in place of the fix. |
 | `origins-kill-service` | It only ran out of time, and held when it was run again. `SmallServiceTest.aLargeOpenCellIsNotHeldForEachPlaceOriginOrSearch` has its case in every run of the tests. |
 | `old-map-reach-gets-500` | The same. `RegionsTest`, in `beginAgainAtALaterRun`, makes another region miss the run every time, where the script had to race for it. It tests the cause, and not a reach set on a map of 0.4.0. |
+
+## Takes and rollbacks
+
+These fail or give no verdict on 0.7.0 as they are written. Each was run again with one change, and held.
+
+| Script | Why, and what stands for it |
+|---|---|
+| `known-K13-node-kill-loses-unsent-take`, `known-K13-dead-taker-loses-tuple` | They look only in the bag, and the tuples are now [in doubt](../docs/commands.md#tuples-in-doubt). With that list, none of 60,000 was missing after three kills of a node, and each of three dead takers' jobs could be returned and taken. |
+| `rollback-join-grafts-field`, `rollback-moved-row-loses-field` | Their rollback is now refused, since a rule can see two records with newer fields. With `keep_fields=true`, the tasks that would misplace a field are parked, and no value is lost. They need no older release: their `OLD` is a program's text. |

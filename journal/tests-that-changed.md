@@ -77,7 +77,7 @@ The bug had two of five down, and any two sets of three share a node. A design t
 It would cost every keyed call a write to most nodes, so waiting may still be the better choice; but it is a choice.
 
 The outside check's `release-exact` changed too. A release that times out is now recorded, and may switch the map once, at any later run, or never. It used to be left out, so its switch counted as wrong answers.
-A record without such a release is judged as before. Nobody else has read this.
+A record without such a release is judged as before.
 
 ## Stolen time
 
@@ -99,7 +99,7 @@ A second reader, a model, read three of these. `GatedSwitchTest` and `TieredInde
 
 ## Mirrors and HTTP
 
-Nobody else has read these yet.
+A second reader found all three sound; see [below](#a-fourth-reader).
 
 | Test | Change | Why |
 |---|---|---|
@@ -110,4 +110,29 @@ Nobody else has read these yet.
 ## A discard beside a feed
 
 `InOrderTest.aKeyFlowsAgain…` fed tuples from the moment that a discard was called, and let it drop one of them, which might come before its first page. In a new history two did, rightly.
-The feed now starts once the first page is in the log, and none of it may be dropped. Nobody else has checked this.
+The feed now starts once the first page is in the log, and none of it may be dropped. A second reader found it stricter.
+
+## A fourth reader
+
+This model wrote none of these changes, and judged them by reading.
+
+| Test | Verdict |
+|---|---|
+| `InOrderTest`, the discard | Stricter. Exactly the 30 old tuples must go, where one fed tuple could go too, and the feed must still have run between the pages. What it leaves out, a tuple that races the first page, has two right outcomes. |
+| `HalfCloseTest` | As strict. Only the thread on which the clock moves has changed, and it still demands 408 and an abandoned wait. |
+| `OneRegion` | Stricter, as its author says. The excuse is now the plan's, and not that of the code under test. |
+| `OsrmTest` | Sound. It still tries an invalid value of that parameter. |
+| The outside check's `release-exact` | Sound. A release that timed out may switch once, and no sooner than it began, which a doctored record shows. It can raise a false alarm, if such a release switches after the last answer, but it excuses no wrong one. |
+| `MeridianLayoutTest` | As strict, and nearer to what a client does. A blueprint that is misread from a released layout would give other keys or tiers, which it compares. |
+| `RandomFeedsTest`, `DealerTest`, `OpenRecordsTest` | Stricter. Every earlier layout is still there, beside new ones, and a delivery at a wrong door is now tried. `DealerTest` takes a level's tier from the product, as it did before. |
+| `FeedPlacesTest`, its blueprints | As strict. |
+
+It also gave five weakened tests their strength back. All passed on the product as it was, so no bug had been hidden.
+
+| Test | Now |
+|---|---|
+| `FailuresAtASwitchTest` | Every case with doors runs on 0.6.0's paired tiers too. |
+| `FeedPlacesTest` | The space that stays without tiers is back. |
+| `LimpingTest` | A leader and its followers slow down in one instant, and the lead may move once at most in 20 s. |
+| `RandomStopsTest` | The lower bound lets a car turn for nothing only at the first junction after a ban, and not anywhere later on its leg. On 300 towns the two bounds then met for 91% of 6,779 tours. Times beside main roads are still unchecked. |
+| Tiered random programs | The third of their revisions that may use `all()` draws it three times as often, so it is as common as before `inAnyOrder()`, though in fewer programs. 300 new seeds with the focus `tiers` passed. |
