@@ -17,8 +17,8 @@ import meridian.osm.RandomTown;
  * nothing of copies.
  *
  * @param weights the open segments, by their ends
- * @param evadesBans whether a car that has met a ban turns round at the next junction for
- *     nothing, as one without a direction does
+ * @param evadesBans whether a car that has met a ban turns round at the next junction for nothing,
+ *     as one without a direction does
  */
 record TownDriver(
     RandomTown town,

@@ -251,8 +251,7 @@ class FailuresAtASwitchTest {
     assertThat(space.freshVersion().parked()).isPositive();
     rig.node
         .client()
-        .deploy(
-            FeedRig.SPACE, ProgramMaker.of(doors.blueprint()).getClass(), Deployment.DEFAULT);
+        .deploy(FeedRig.SPACE, ProgramMaker.of(doors.blueprint()).getClass(), Deployment.DEFAULT);
   }
 
   private String onlyParkedTask() {
