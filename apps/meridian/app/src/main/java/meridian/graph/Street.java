@@ -37,6 +37,11 @@ public record Street(
   /** Only a {@link meridian.rules.Streets} row has this, for the arms of a turning circle. */
   public static final int AT_TURNING_CIRCLE = 1 << 11;
 
+  /** Every street of a map has one of these if its profile does not drive. */
+  public static final int CYCLED = 1 << 12;
+
+  public static final int WALKED = 1 << 13;
+
   private static final Kind[] KINDS = Kind.values();
 
   /** Stands for a segment that traffic has added, which belongs to no way. */

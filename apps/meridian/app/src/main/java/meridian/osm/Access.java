@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Who may drive somewhere, from the most to the least. */
+/** Who may go somewhere, from the most to the least. */
 enum Access {
   OPEN,
 
@@ -18,9 +18,6 @@ enum Access {
   /** The same, and not even as a way to or from a road that is only local. */
   PRIVATE,
   CLOSED;
-
-  /** The keys that cover a car, from the most specific to the most general. */
-  static final List<String> KEYS = List.of("motorcar", "motor_vehicle", "vehicle", "access");
 
   private static final Set<String> OPENING =
       Set.of("yes", "permissive", "designated", "official", "public");
@@ -44,9 +41,9 @@ enum Access {
     return LIMITING.contains(value) ? LOCAL : RESERVING.contains(value) ? PRIVATE : CLOSED;
   }
 
-  /** The key that decides for a car going forward or backward, if the tags have any. */
-  static Optional<String> decidingKey(Map<String, String> tags, String direction) {
-    for (String mode : KEYS) {
+  /** The key that decides for a profile going forward or backward, if the tags have any. */
+  static Optional<String> decidingKey(Map<String, String> tags, Profile profile, String direction) {
+    for (String mode : profile.access()) {
       String directed = mode + ":" + direction;
       for (String key : List.of(directed, mode)) {
         if (tags.containsKey(key) && !("no".equals(tags.get(key)) && Conditions.areTimed(tags))) {
@@ -54,7 +51,7 @@ enum Access {
         }
       }
       Optional<String> lanes = lanesKey(tags, mode, direction);
-      if (lanes.isPresent() && decides(tags.getOrDefault(lanes.get(), ""))) {
+      if (profile.drives() && lanes.isPresent() && decides(tags.getOrDefault(lanes.get(), ""))) {
         return lanes;
       }
     }

@@ -3,41 +3,27 @@ package meridian.osm;
 import java.util.Map;
 import java.util.Set;
 
-/** Whether a car may pass a node. */
+/** Whether a profile may pass a node. */
 final class Barriers {
-  /** Any other kind stops a car, unless its access tags say otherwise. */
-  private static final Set<String> PASSABLE =
-      Set.of(
-          "no",
-          "entrance",
-          "arch",
-          "sally_port",
-          "gate",
-          "lift_gate",
-          "swing_gate",
-          "sliding_gate",
-          "sliding_beam",
-          "bump_gate",
-          "cattle_grid",
-          "toll_booth",
-          "border_control",
-          "height_restrictor");
-
   private static final Set<String> LOW_KERBS = Set.of("lowered", "flush", "rolled", "no");
+
+  /** Whoever is low enough passes these, if they give their height. */
+  private static final Set<String> OVERHEAD = Set.of("height_restrictor", "arch", "sally_port");
 
   private Barriers() {}
 
   /** A node has no direction of its own, so the stricter of the two holds. */
-  static Verdict judge(Map<String, String> tags) {
+  static Verdict judge(Map<String, String> tags, Profile profile) {
     if (tags.isEmpty()) {
       return Verdict.OPEN;
     }
-    if ("yes".equals(tags.get("locked"))) {
+    // A gate that is locked against vehicles often names those who can get round it.
+    if ("yes".equals(tags.get("locked"))
+        && (profile.drives() || !tags.containsKey(profile.ownKey()))) {
       return Verdict.closed("with a barrier", tags, "locked");
     }
-    Verdict opening =
-        hasOpening(tags) ? SizeLimits.judge(tags, "width", SizeLimits.WIDTH_METRES) : Verdict.OPEN;
-    return judge(tags, "forward").and(judge(tags, "backward")).and(opening);
+    Verdict opening = hasOpening(tags) ? SizeLimits.judgeWidth(tags, profile) : Verdict.OPEN;
+    return judge(tags, profile, "forward").and(judge(tags, profile, "backward")).and(opening);
   }
 
   /** On any other node, a width is that of a hump, a kerb, a crossing or the like. */
@@ -50,20 +36,24 @@ final class Barriers {
     return "crossing".equals(tags.get("highway"));
   }
 
-  private static Verdict judge(Map<String, String> tags, String direction) {
-    return Access.decidingKey(tags, direction)
-        .map(key -> Verdict.by(tags, key))
-        .orElseGet(() -> byKind(tags))
-        .and(SizeLimits.judge(tags, direction));
+  private static Verdict judge(Map<String, String> tags, Profile profile, String direction) {
+    String key = Access.decidingKey(tags, profile, direction).orElse("");
+    // Leave to pass does not raise a bar.
+    boolean isBar = "height_restrictor".equals(tags.get("barrier"));
+    return (key.isEmpty() ? Verdict.OPEN : Verdict.by(tags, profile, key))
+        .and(key.isEmpty() || isBar ? byKind(tags, profile) : Verdict.OPEN)
+        .and(Verdict.byOthersBans(tags, profile, key, direction))
+        .and(SizeLimits.judge(tags, profile, direction));
   }
 
-  private static Verdict byKind(Map<String, String> tags) {
+  private static Verdict byKind(Map<String, String> tags, Profile profile) {
     String kind = tags.getOrDefault("barrier", "no");
     // A crossing's kerbs are beside the road, though mapped on it.
     boolean lowKerb =
         kind.equals("kerb")
             && (LOW_KERBS.contains(tags.getOrDefault("kerb", "")) || isCrossing(tags));
-    return lowKerb || PASSABLE.contains(kind)
+    boolean isMeasured = OVERHEAD.contains(kind) && SizeLimits.statesHeight(tags);
+    return lowKerb || isMeasured || kind.equals("no") || profile.passes().contains(kind)
         ? Verdict.OPEN
         : Verdict.closed("with a barrier", tags, "barrier");
   }

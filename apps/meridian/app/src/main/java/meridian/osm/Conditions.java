@@ -14,9 +14,11 @@ final class Conditions {
     return TIMES.stream().anyMatch(tags::containsKey);
   }
 
-  static boolean concernCars(String key) {
+  static boolean concern(Profile profile, String key) {
     return TIMES.contains(key)
         || (key.endsWith(":conditional")
-            && key.matches("(access|motorcar|motor_v|vehicle|oneway|max|restr).*"));
+            && (profile.access().stream().anyMatch(key::startsWith)
+                || (!profile.walks() && key.matches("(oneway|restr).*"))
+                || (profile.drives() && key.startsWith("max"))));
   }
 }

@@ -16,7 +16,7 @@ import meridian.graph.Pace;
 import meridian.graph.SortedIds;
 
 /**
- * The parts of a file that matter to a car. One pass finds the roads and restrictions, and a second
+ * The parts of a file that matter to a profile. One pass finds the roads and restrictions, and a second
  * their nodes. Merged extracts may have several versions of an element, of which the newest counts,
  * so the second pass also drops whatever has a newer version that no longer matters.
  */
@@ -31,12 +31,14 @@ final class Extract {
   final RoadNodes nodes;
 
   private final Path file;
+  private final Profile profile;
   private final Report report;
   private final LongHashSet absentTargets = new LongHashSet();
   private long nodesNamed;
 
-  Extract(Path file, Consumer<Elements> scan, Columns columns, Report report, Pace pace) {
+  Extract(Path file, Profile profile, Consumer<Elements> scan, Columns columns, Report report, Pace pace) {
     this.file = file;
+    this.profile = profile;
     this.report = report;
     var first = new FirstPass(columns, pace);
     scan.accept(first);
@@ -53,7 +55,7 @@ final class Extract {
         named.putLong(nodesNamed++, RoadNodes.vertexId(node));
       }
     });
-    nodes = new RoadNodes(SortedIds.of(named, nodesNamed, columns), columns);
+    nodes = new RoadNodes(SortedIds.of(named, nodesNamed, columns), profile, columns);
     scan.accept(new SecondPass(pace));
   }
 
@@ -69,8 +71,8 @@ final class Extract {
   }
 
   private void noteIgnoredTags(String kind, Elements.Head head) {
-    note("conditional tags", kind, head, (key, _) -> Conditions.concernCars(key));
-    note("limits that cannot be read", kind, head, SizeLimits::isUnreadable);
+    note("conditional tags", kind, head, (key, _) -> Conditions.concern(profile, key));
+    note("limits that cannot be read", kind, head, (key, value) -> SizeLimits.isUnreadable(profile, key, value));
   }
 
   private void note(
@@ -84,15 +86,14 @@ final class Extract {
   }
 
   private record Way(Elements.Head head, long[] nodes) {
-    /** Empty if it is neither a highway nor a ferry. */
-    Optional<Road> judge(Profiles profiles) {
-      return profiles
-          .of(head.tags())
-          .map(profile ->
+    /** Empty if it is no kind of road or ferry. */
+    Optional<Road> judge(WayUses uses, Profile profile) {
+      return uses.of(head.tags())
+          .map(use ->
               new Road(
                   nodes,
-                  profile,
-                  StreetTags.of(head.id(), head.tags(), profile),
+                  use,
+                  StreetTags.of(head.id(), head.tags(), use, profile),
                   StreetTags.namesSide(head.tags())));
     }
   }
@@ -100,7 +101,7 @@ final class Extract {
   private final class FirstPass implements Elements {
     final Versions<Road> allRoads;
     final Versions<Restriction> allRestrictions;
-    private final Profiles profiles = new Profiles();
+    private final WayUses uses = new WayUses(profile);
     private final List<Way> waiting = new ArrayList<>();
     private final Pace pace;
     private long wayCount;
@@ -137,7 +138,7 @@ final class Extract {
 
     void judgeWaiting() {
       List<Optional<Road>> judged =
-          waiting.parallelStream().map(way -> way.judge(profiles)).toList();
+          waiting.parallelStream().map(way -> way.judge(uses, profile)).toList();
       for (int i = 0; i < judged.size(); i++) {
         Head head = waiting.get(i).head();
         judged.get(i).ifPresent(road -> keep(head, road));
@@ -146,8 +147,8 @@ final class Extract {
     }
 
     private void keep(Head head, Road road) {
-      if (road.profile().isClosed()) {
-        Verdict verdict = road.profile().forward().verdict();
+      if (road.use().isClosed()) {
+        Verdict verdict = road.use().forward().verdict();
         report.leftOut("ways " + verdict.why(), "way " + head.id() + " (" + verdict.tag() + ")");
       } else {
         allRoads.add(head, Arrays.hashCode(road.nodes()), road);
@@ -158,7 +159,7 @@ final class Extract {
     @Override
     public void relation(Head head, List<Member> members) {
       if (!head.deleted() && head.tags().getOrDefault("type", "").startsWith("restriction")) {
-        Restriction.of(head, members, report)
+        Restriction.of(head, members, profile, report)
             .ifPresent(rule -> allRestrictions.add(head, members.hashCode(), rule));
         noteIgnoredTags("relation", head);
       }

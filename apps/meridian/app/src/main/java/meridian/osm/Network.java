@@ -160,13 +160,13 @@ final class Network {
   private void addSteps(Road road, int index) {
     OptionalDouble timed = crossingSpeed(road);
     int traits =
-        (road.profile().ferry() ? FERRY : 0)
+        (road.use().ferry() ? FERRY : 0)
             | (road.street().isMain() ? MAIN : 0)
             | (road.street().is(Street.ROUNDABOUT) ? RING : 0);
     forEachStep(
         road,
         (from, to, forward) -> {
-          CarProfile.Direction direction = road.direction(forward);
+          WayUse.Direction direction = road.direction(forward);
           RoadNodes.Passage passage = numbered.passage(to);
           double metres = graph.order().plane().metres(from, to);
           long millis = Earth.millis(metres, timed.orElse(direction.kilometresPerHour()));
@@ -184,7 +184,7 @@ final class Network {
 
   /** A duration is that of the whole crossing, whose length is unknown if the extract cuts it. */
   private OptionalDouble crossingSpeed(Road road) {
-    long seconds = road.profile().crossingSeconds();
+    long seconds = road.use().crossingSeconds();
     if (seconds == 0 || Arrays.stream(road.nodes()).anyMatch(node -> node < 0)) {
       return OptionalDouble.empty();
     }

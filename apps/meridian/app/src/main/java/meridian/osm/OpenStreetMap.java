@@ -17,7 +17,7 @@ import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.graph.StoredSplit;
 
-/** Reads the roads that cars may use from a PBF or XML file. */
+/** Reads the roads that a profile may use from a PBF or XML file. */
 public final class OpenStreetMap {
   private OpenStreetMap() {}
 
@@ -38,10 +38,10 @@ public final class OpenStreetMap {
     return read(file, _ -> {});
   }
 
-  /** Reads a map into the heap, and gives a line for each kind of thing that it left out. */
+  /** Reads a map for the car into the heap, and gives a line for each kind of thing that it left out. */
   public static Graph read(Path file, Consumer<String> notes) {
     return HeapMaps.of(
-        store(file, StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, notes, _ -> {}));
+        store(file, ProfileFile.car().profile(), StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, notes, _ -> {}));
   }
 
   /**
@@ -53,6 +53,7 @@ public final class OpenStreetMap {
    */
   public static StoredMap store(
       Path file,
+      Profile profile,
       int blockSize,
       FormatLevel level,
       Columns columns,
@@ -64,7 +65,7 @@ public final class OpenStreetMap {
     Report doubts = ChecksumFile.vouchesFor(file) ? new Report() : report;
     Consumer<Elements> scan =
         isPbf(file) ? out -> PbfFile.scan(file, out, doubts) : out -> XmlFile.scan(file, out);
-    var extract = new Extract(file, scan, columns, report, pace);
+    var extract = new Extract(file, profile, scan, columns, report, pace);
     pace.mention("ordering the nodes by position");
     var roads = new NumberedRoads(extract, blockSize, columns, report);
     pace.mention("making the segments");
@@ -88,7 +89,7 @@ public final class OpenStreetMap {
     if (graph.edgeCount() == 0) {
       throw new BadInputException(
           roads.ways.size() == 0
-              ? file + ": the map has no roads that cars may use"
+              ? file + ": the map has no roads that " + profile.all() + " may use"
               : file + ": the file has roads but not their nodes; extract it again with them");
     }
     if (graph.order().idAt(graph.vertexCount() - 1) > RoadNodes.NEW_IDS) {

@@ -1,37 +1,38 @@
 package meridian.osm;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import meridian.graph.Numbers;
 
 /**
- * A turn restriction that binds a car, as its relation gives it.
+ * A turn restriction that binds a profile, as its relation gives it.
  *
  * @param kind such as no_left_turn or only_straight_on
  */
 record Restriction(String kind, long[] from, long[] viaNodes, long[] viaWays, long[] to) {
-  private static final List<String> KEYS =
-      List.of(
-          "restriction:motorcar",
-          "restriction:motor_vehicle",
-          "restriction:vehicle",
-          "restriction");
-  private static final Set<String> CARS = Set.of("motorcar", "motor_vehicle", "vehicle", "car");
-
   /** Empty if the relation is for other vehicles, or only for some times. */
   static Optional<Restriction> of(
-      Elements.Head head, List<Elements.Member> members, Report report) {
+      Elements.Head head, List<Elements.Member> members, Profile profile, Report report) {
     Map<String, String> tags = head.tags();
-    String kind = KEYS.stream().filter(tags::containsKey).map(tags::get).findFirst().orElse("none");
+    List<String> keys =
+        Stream.concat(
+                Stream.concat(profile.modes().stream(), profile.barredWith().stream())
+                    .map("restriction:"::concat),
+                profile.walks() ? Stream.empty() : Stream.of("restriction"))
+            .toList();
+    String kind = keys.stream().filter(tags::containsKey).map(tags::get).findFirst().orElse("none");
+    String type = tags.getOrDefault("type", "");
     boolean exempt =
         Arrays.stream(tags.getOrDefault("except", "").split("[;,]", -1))
-            .anyMatch(mode -> CARS.contains(mode.strip()));
+            .map(String::strip)
+.map(mode -> mode.equals("car") ? "motorcar" : mode)
+.anyMatch(profile.modes()::contains);
     if (exempt
         || Conditions.areTimed(tags)
-        || !KEYS.contains(tags.getOrDefault("type", ""))
+        || !(keys.contains(type) || type.equals("restriction"))
         || kind.equals("none")
         || kind.endsWith("_on_red")) {
       return Optional.empty();

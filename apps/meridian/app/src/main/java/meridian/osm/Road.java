@@ -5,12 +5,12 @@ import java.util.function.LongUnaryOperator;
 import meridian.graph.Street;
 
 /**
- * A way that a car may use.
+ * A way that the profile may use.
  *
  * @param nodes at first their ids, and later their numbers, with -1 for one that has none
  * @param namesSide whether its tags say on which side cars drive
  */
-record Road(long[] nodes, CarProfile profile, Street street, boolean namesSide) {
+record Road(long[] nodes, WayUse use, Street street, boolean namesSide) {
   /** The number of the node at an index. */
   int node(int index) {
     return (int) nodes[index];
@@ -25,8 +25,8 @@ record Road(long[] nodes, CarProfile profile, Street street, boolean namesSide) 
     return (int) Arrays.stream(nodes).reduce(0, Math::max);
   }
 
-  CarProfile.Direction direction(boolean forward) {
-    return forward ? profile.forward() : profile.backward();
+  WayUse.Direction direction(boolean forward) {
+    return forward ? use.forward() : use.backward();
   }
 
   boolean isOpen(boolean forward) {
@@ -36,10 +36,10 @@ record Road(long[] nodes, CarProfile profile, Street street, boolean namesSide) 
   Road renumbered(LongUnaryOperator numbers) {
     long[] others = new long[nodes.length];
     Arrays.setAll(others, i -> numbers.applyAsLong(nodes[i]));
-    return new Road(others, profile, street, namesSide);
+    return new Road(others, use, street, namesSide);
   }
 
   Road with(int flags) {
-    return new Road(nodes, profile, street.with(flags), namesSide);
+    return new Road(nodes, use, street.with(flags), namesSide);
   }
 }

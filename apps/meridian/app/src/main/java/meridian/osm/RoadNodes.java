@@ -21,7 +21,7 @@ final class RoadNodes {
   /** An editor's new node -n gets this id plus n, far above real ids and exact in JavaScript. */
   static final long NEW_IDS = 1_000_000_000_000_000L;
 
-  /** What a node's tags mean to a car. */
+  /** What a node's tags mean to the profile. */
   record Passage(Verdict verdict, Optional<TrafficLight> light, boolean turningCircle) {
     static final Passage FREE = new Passage(Verdict.OPEN, Optional.empty(), false);
   }
@@ -39,6 +39,7 @@ final class RoadNodes {
   final Column passageIndexes;
 
   private final Map<Passage, Integer> indexOfPassage = new HashMap<>(Map.of(Passage.FREE, 0));
+  private final Profile profile;
   private final SortedIds.Cursor cursor;
   private final BitSet placed = new BitSet();
 
@@ -48,7 +49,8 @@ final class RoadNodes {
   /** The version that gave each position. */
   private final Column versions;
 
-  RoadNodes(SortedIds ids, Columns columns) {
+  RoadNodes(SortedIds ids, Profile profile, Columns columns) {
+    this.profile = profile;
     this.ids = ids;
     cursor = ids.cursor();
     positions = new Plane(columns, ids.count());
@@ -90,8 +92,8 @@ final class RoadNodes {
 
   /** Takes in a version that is not outdated, unless the same one gave another position. */
   boolean accept(int place, Elements.Head head, double longitude, double latitude) {
-    Verdict verdict = Barriers.judge(head.tags());
-    Optional<TrafficLight> light = TrafficLight.of(head.tags());
+    Verdict verdict = Barriers.judge(head.tags(), profile);
+    Optional<TrafficLight> light = TrafficLight.of(head.tags()).filter(_ -> !profile.walks());
     boolean circle = TURNING_CIRCLES.contains(head.tags().getOrDefault("highway", ""));
     if (seen.get(place) && head.version() == versions.intAt(place)) {
       if (positions.x().intAt(place) != millionths(longitude)

@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.function.ToDoubleFunction;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -7,23 +8,24 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Whether a large family car fits. A limit that is no number, such as "default", admits it. */
+/** Whether a vehicle fits. A limit that is no number, such as "default", admits it. */
 final class SizeLimits {
-  static final double WIDTH_METRES = 1.9;
+  /** What a height of "below_default" is taken for. The default is 4 m or more. */
+  private static final double LOW_METRES = 3.5;
 
-  /** In metres or tonnes. */
-  private record Size(String key, double car) {}
+  private record Limit(String key, ToDoubleFunction<Profile.Size> measure) {}
 
-  private static final List<Size> SIZES =
+  private static final List<Limit> LIMITS =
       List.of(
-          new Size("maxwidth", WIDTH_METRES),
-          new Size("maxwidth:physical", WIDTH_METRES),
-          new Size("maxheight", 2),
-          new Size("maxheight:physical", 2),
-          new Size("maxlength", 4.8),
-          new Size("maxweight", 2),
-          new Size("maxweightrating", 2.5),
-          new Size("maxaxleload", 1.1));
+          new Limit("maxwidth", Profile.Size::width),
+          new Limit("maxwidth:physical", Profile.Size::width),
+          new Limit("maxheight", Profile.Size::height),
+          new Limit("maxheight:physical", Profile.Size::height),
+          new Limit("maxlength", Profile.Size::length),
+          new Limit("maxweight", Profile.Size::weight),
+          new Limit("maxweightrating", Profile.Size::weightRating),
+          new Limit("maxgcweight", Profile.Size::weightRating),
+          new Limit("maxaxleload", Profile.Size::axleLoad));
 
   private static final Pattern FEET =
       Pattern.compile(
@@ -36,34 +38,60 @@ final class SizeLimits {
 
   private SizeLimits() {}
 
-  static Verdict judge(Map<String, String> tags, String direction) {
+  /** Of the forms of each limit's key, the most specific counts. */
+  static Verdict judge(Map<String, String> tags, Profile profile, String direction) {
+    if (tags.keySet().stream().noneMatch(key -> key.startsWith("max"))) {
+      return Verdict.OPEN;
+    }
+    String own = ":" + profile.ownKey();
     Verdict verdict = Verdict.OPEN;
-    for (Size size : SIZES) {
-      String directed = size.key() + ":" + direction;
-      verdict =
-          verdict.and(judge(tags, tags.containsKey(directed) ? directed : size.key(), size.car()));
+    for (Limit limit : LIMITS) {
+      String key =
+          Stream.of(own + ":" + direction, own, ":" + direction)
+              .map(limit.key()::concat)
+              .filter(tags::containsKey)
+              .findFirst()
+              .orElse(limit.key());
+      verdict = verdict.and(judge(tags, profile, key, limit.measure()));
     }
     return verdict;
   }
 
-  static Verdict judge(Map<String, String> tags, String key, double car) {
+  /** By the width of the way or opening itself. */
+  static Verdict judgeWidth(Map<String, String> tags, Profile profile) {
+    return judge(tags, profile, "width", Profile.Size::width);
+  }
+
+  static boolean statesHeight(Map<String, String> tags) {
+    return Stream.of("maxheight", "maxheight:physical")
+        .anyMatch(key -> amount(tags.getOrDefault(key, "")) > 0);
+  }
+
+  private static Verdict judge(
+      Map<String, String> tags,
+      Profile profile,
+      String key,
+      ToDoubleFunction<Profile.Size> measure) {
     String limits = tags.get(key);
     for (String limit : limits == null ? new String[0] : limits.split(";", -1)) {
-      double amount = amount(limit);
-      if (amount > 0 && amount < car) {
-        return Verdict.closed("that a car is too large or heavy for", tags, key);
+      boolean isLow = key.startsWith("maxheight") && limit.equals("below_default");
+      double amount = isLow ? LOW_METRES : amount(limit);
+      if (amount > 0 && amount < measure.applyAsDouble(profile.size())) {
+        return Verdict.closed("that " + profile.one() + " is too large or heavy for", tags, key);
       }
     }
     return Verdict.OPEN;
   }
 
-  /** Whether a tag is a limit with a number that means nothing here, and so admits the car. */
-  static boolean isUnreadable(String key, String limits) {
+  /** Whether a tag is a limit with a number that means nothing here, and so admits the profile. */
+  static boolean isUnreadable(Profile profile, String key, String limits) {
     return key.startsWith("max")
-        && SIZES.stream()
-            .anyMatch(size ->
-                key.startsWith(size.key())
-                    && key.substring(size.key().length()).matches("|:forward|:backward"))
+        && LIMITS.stream()
+            .anyMatch(limit ->
+                key.startsWith(limit.key())
+                    && limit.measure().applyAsDouble(profile.size()) > 0
+                    && key.substring(limit.key().length())
+                        .matches("(:" + profile.ownKey() + ")?(:forward|:backward)?"))
         && Stream.of(limits.split(";", -1))
             .anyMatch(it -> amount(it) == 0 && it.matches(".*\\d.*"));
   }

@@ -2,6 +2,7 @@ package meridian.osm;
 
 import static java.util.Map.entry;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -19,8 +20,6 @@ final class SpeedLimits {
   /** The last four give the legal ground of a limit, which may name it. */
   private static final List<String> KEYS =
       List.of(
-          "maxspeed:motorcar",
-          "maxspeed:motor_vehicle",
           "maxspeed",
           "maxspeed:lanes",
           "maxspeed:type",
@@ -85,9 +84,10 @@ final class SpeedLimits {
   private SpeedLimits() {}
 
   /** The limit going forward or backward, or an advised speed if that is less. */
-  static OptionalDouble of(Map<String, String> tags, String direction) {
+  static OptionalDouble of(Map<String, String> tags, Profile profile, String direction) {
+    Stream<String> own = profile.modes().stream().filter(mode -> !mode.equals("vehicle")).map("maxspeed:"::concat);
     OptionalDouble legal =
-        KEYS.stream().flatMapToDouble(key -> read(tags, key, direction).stream()).findFirst();
+        Stream.concat(own, KEYS.stream()).flatMapToDouble(key -> read(tags, key, direction).stream()).findFirst();
     OptionalDouble advised = read(tags, "maxspeed:advisory", direction);
     return advised.orElse(Double.MAX_VALUE) < legal.orElse(Double.MAX_VALUE) ? advised : legal;
   }

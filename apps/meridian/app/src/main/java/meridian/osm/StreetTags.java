@@ -24,24 +24,29 @@ final class StreetTags {
 
   private StreetTags() {}
 
-  static Street of(long way, Map<String, String> tags, CarProfile profile) {
+  static Street of(long way, Map<String, String> tags, WayUse use, Profile profile) {
     String highway = tags.getOrDefault("highway", "");
     boolean open =
-        Stream.of(profile.forward(), profile.backward())
+        Stream.of(use.forward(), use.backward())
             .anyMatch(direction -> direction.verdict().access() == Access.OPEN);
     int flags =
         (highway.endsWith("_link") ? Street.LINK : 0)
-            | (isRoundabout(tags) ? Street.ROUNDABOUT : 0)
+            | (isRoundabout(tags) && !profile.walks() ? Street.ROUNDABOUT : 0)
             | (NOT_TUNNELS.contains(tags.getOrDefault("tunnel", "no")) ? 0 : Street.TUNNEL)
             | (open ? 0 : Street.DESTINATION_ONLY)
-            | (profile.ferry() ? Street.FERRY : 0)
+            | (use.ferry() ? Street.FERRY : 0)
             | ("left".equals(tags.get("driving_side")) ? Street.KEEP_LEFT : 0)
-            | ("yes".equals(tags.get("toll")) ? Street.TOLL : 0);
+            | ("yes".equals(tags.get("toll")) ? Street.TOLL : 0)
+            | switch (profile.travel()) {
+              case DRIVING -> 0;
+              case CYCLING -> Street.CYCLED;
+              case WALKING -> Street.WALKED;
+            };
     return new Street(
         way,
         text(tags, "name"),
         list(tags, "ref", "; "),
-        destinations(tags, profile),
+        destinations(tags, use),
         list(tags, "junction:ref", "; "),
         Street.traits(KINDS.getOrDefault(highway.replace("_link", ""), Street.Kind.OTHER), flags));
   }
@@ -57,9 +62,9 @@ final class StreetTags {
   }
 
   /** Gives roads and then places, as in "A2, A12: Amsterdam, Den Haag". */
-  private static String destinations(Map<String, String> tags, CarProfile profile) {
-    boolean forward = !profile.forward().verdict().isClosed();
-    if (forward && !profile.backward().verdict().isClosed()) {
+  private static String destinations(Map<String, String> tags, WayUse use) {
+    boolean forward = !use.forward().verdict().isClosed();
+    if (forward && !use.backward().verdict().isClosed()) {
       return "";
     }
     String direction = forward ? ":forward" : ":backward";

@@ -1,10 +1,11 @@
 package meridian.osm;
 
+import java.util.Set;
 import java.util.Map;
 import meridian.graph.Numbers;
 
 /**
- * What some tags allow a car.
+ * What some tags allow a profile.
  *
  * @param why the kind of cause, worded for the {@link Report}, if it is closed or private
  * @param tag the tag that closes it
@@ -12,16 +13,33 @@ import meridian.graph.Numbers;
 record Verdict(Access access, String why, String tag) {
   static final Verdict OPEN = new Verdict(Access.OPEN, "", "");
 
+  /** These admit only those who do not drive. */
+  private static final Set<String> ALSO_OPENING = Set.of("dismount", "optional_sidepath");
+
   static Verdict closed(String why, Map<String, String> tags, String key) {
     return new Verdict(Access.CLOSED, why, key + "=" + Numbers.shown(tags.getOrDefault(key, "")));
   }
 
   /** By the value of an access key. */
-  static Verdict by(Map<String, String> tags, String key) {
-    Access access = Access.of(tags.getOrDefault(key, ""));
+  static Verdict by(Map<String, String> tags, Profile profile, String key) {
+    String value = tags.getOrDefault(key, "");
+    Access access = !profile.drives() && ALSO_OPENING.contains(value) ? Access.OPEN : Access.of(value);
     return isPublic(access)
         ? new Verdict(access, "", "")
-        : closed("whose access tags do not admit a car", tags, key).as(access);
+        : closed("whose access tags do not admit " + profile.one(), tags, key).as(access);
+  }
+
+  /** By the keys that a profile is barred with, unless its own key has decided. */
+  static Verdict byOthersBans(
+      Map<String, String> tags, Profile profile, String decidingKey, String direction) {
+    Verdict verdict = OPEN;
+    for (String mode : profile.barredWith()) {
+      String key = tags.containsKey(mode + ":" + direction) ? mode + ":" + direction : mode;
+      if (tags.containsKey(key) && !profile.names(decidingKey, profile.ownKey())) {
+        verdict = verdict.and(by(tags, profile, key));
+      }
+    }
+    return verdict;
   }
 
   private static boolean isPublic(Access access) {

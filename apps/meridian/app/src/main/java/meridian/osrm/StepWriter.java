@@ -127,7 +127,7 @@ final class StepWriter {
   private void writeStreet(Street named, Street driven) {
     reply.name("name").text(named.name());
     writeUnlessEmpty("ref", named.ref());
-    reply.name("mode").word(driven.is(Street.FERRY) ? "ferry" : "driving");
+    reply.name("mode").word(modeOn(driven));
     reply.name("driving_side").word(driven.is(Street.KEEP_LEFT) ? "left" : "right");
   }
 
@@ -194,5 +194,12 @@ final class StepWriter {
 
   private static String word(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  private static String modeOn(Street street) {
+    if (street.is(Street.FERRY)) {
+      return "ferry";
+    }
+    return street.is(Street.WALKED) ? "walking" : street.is(Street.CYCLED) ? "cycling" : "driving";
   }
 }

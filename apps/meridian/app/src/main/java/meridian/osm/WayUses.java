@@ -9,17 +9,22 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Remembers what ways' tags mean, since most ways differ only in their names. It is thread-safe.
  */
-final class Profiles {
+final class WayUses {
   private static final int MOST_KEPT = 4096;
 
-  /** Keys that begin like this are hidden from {@link CarProfile}. */
+  /** Keys that begin like this are hidden from {@link WayUse}. */
   private static final List<String> NAMING = List.of("name", "ref", "addr:", "tiger:", "wiki");
 
-  private final Map<Map<String, String>, Optional<CarProfile>> kept = new ConcurrentHashMap<>();
+  private final Map<Map<String, String>, Optional<WayUse>> kept = new ConcurrentHashMap<>();
+  private final Profile profile;
 
-  /** Empty for a way that is neither a highway nor a ferry. */
-  Optional<CarProfile> of(Map<String, String> tags) {
-    if (!CarProfile.isHighwayOrFerry(tags)) {
+  WayUses(Profile profile) {
+    this.profile = profile;
+  }
+
+  /** Empty for a way that is no kind of road or ferry. */
+  Optional<WayUse> of(Map<String, String> tags) {
+    if (!WayUse.isRoadOrFerry(tags, profile)) {
       return Optional.empty();
     }
     Map<String, String> unnamed = new HashMap<>(tags);
@@ -27,6 +32,6 @@ final class Profiles {
     if (kept.size() > MOST_KEPT) {
       kept.clear();
     }
-    return kept.computeIfAbsent(unnamed, CarProfile::of);
+    return kept.computeIfAbsent(unnamed, it -> WayUse.of(it, profile));
   }
 }
