@@ -67,7 +67,7 @@ public final class Mirror implements AutoCloseable {
   final AsyncSpace space;
   final MirrorTable[] tables;
   private final OpenSpace open;
-  final long maxBytes;
+  volatile long maxBytes;
   final LateRows lateRows = new LateRows();
   private final long startNanos;
   private final Deadlines deadlines;
@@ -97,7 +97,7 @@ public final class Mirror implements AutoCloseable {
     this.open = space.open;
     this.maxBytes = maxBytes;
     this.waking = waking;
-    this.oldViews = new OldViews(maxBytes / 3);
+    this.oldViews = new OldViews(() -> this.maxBytes / 3);
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
     this.freshWaits = new SharedWaits<>(this::awaitFresh, this::pause, open.client.network::nanos);
@@ -200,6 +200,14 @@ public final class Mirror implements AutoCloseable {
   public void releaseViewsAfter(Duration grace) {
     oldViews.releaseAfter(grace);
     lateRows.limitTo(Math.ceilDiv(maxBytes, 6));
+  }
+
+  /** Changes the bound on its size, for a process that divides its memory among mirrors. */
+  @Internal
+  public void resize(long bytes) {
+    maxBytes = bytes;
+    lateRows.limitTo(Math.ceilDiv(bytes, 6));
+    open.client.background.execute(this::keepWithinBound);
   }
 
   /**

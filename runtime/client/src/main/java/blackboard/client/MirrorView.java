@@ -89,6 +89,12 @@ public final class MirrorView {
     return new MirrorView(this, mayWait, wait);
   }
 
+  /** The same view, for a body of another's {@link #compute} that reads both. */
+  @Internal
+  public MirrorView waitingLike(MirrorView other) {
+    return new MirrorView(this, other.mayWait, other.patience);
+  }
+
   /** How long a read waits for a key that is not cached. The space's timeout also bounds that. */
   @Internal
   public Duration patience() {

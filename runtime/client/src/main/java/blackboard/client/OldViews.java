@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,12 @@ final class OldViews {
   private record Old(MirrorView view, long sinceNanos, long bytes) {}
 
   private final ArrayDeque<Old> views = new ArrayDeque<>();
-  private final long mostBytes;
+  private final LongSupplier mostBytes;
   private long bytes;
   private @Nullable Duration grace;
 
   /** Past {@code mostBytes} of replaced rows, not even a view that is held keeps its own. */
-  OldViews(long mostBytes) {
+  OldViews(LongSupplier mostBytes) {
     this.mostBytes = mostBytes;
   }
 
@@ -33,7 +34,7 @@ final class OldViews {
     bytes += views.getLast().bytes;
     while (!views.isEmpty()
         && nanos - views.getFirst().sinceNanos >= grace.toNanos()
-        && (bytes > mostBytes || !views.getFirst().view.isHeld())) {
+        && (bytes > mostBytes.getAsLong() || !views.getFirst().view.isHeld())) {
       bytes -= views.getFirst().bytes;
       views.remove().view.release();
     }

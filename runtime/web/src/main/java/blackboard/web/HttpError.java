@@ -61,6 +61,11 @@ public final class HttpError extends RuntimeException {
     return new HttpError(503, "unavailable", message);
   }
 
+  /** Whether it tells its client to send the request again. */
+  public boolean mayPass() {
+    return status == 429 || status == 503;
+  }
+
   public String code() {
     return code;
   }

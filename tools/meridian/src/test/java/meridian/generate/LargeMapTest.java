@@ -3,6 +3,7 @@ package meridian.generate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.osm.ProfileFile;
 import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ class LargeMapTest {
 
   private static StoredMap store(Path file, int blockSize) {
     return OpenStreetMap.store(
-        file, blockSize, FormatLevel.NEWEST, new Columns(file.getParent()), _ -> {}, _ -> {});
+        file, ProfileFile.car().profile(), blockSize, FormatLevel.NEWEST, new Columns(file.getParent()), _ -> {}, _ -> {});
   }
 
   /** Sorted hashes of what lies ahead of each vertex, whatever numbers copies and networks have. */

@@ -1,5 +1,10 @@
 package meridian.command;
 
+import blackboard.wire.FormatLevel;
+import meridian.index.MeridianSpace;
+import meridian.index.load.ProfileList;
+import meridian.osm.ProfileFile;
+import java.util.ArrayList;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.wire.control.ControlRequest;
@@ -38,6 +43,7 @@ public final class LoadCommand implements Runnable {
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private GraphOptions graphs = new GraphOptions();
+  @Mixin private ProfileOptions profiles = new ProfileOptions();
   @Mixin private FeedOptions feeds = new FeedOptions();
 
   @Option(
@@ -105,8 +111,8 @@ public final class LoadCommand implements Runnable {
       loadGraph(deployment);
       return;
     }
-    if (file == null && (graphs.hasCoordinates() || originsFile != null || !part.equals("1/1"))) {
-      throw new BadInputException("--coords, --origins and --part need a GRAPH");
+    if (file == null && (graphs.hasCoordinates() || originsFile != null || profiles.isGiven() || !part.equals("1/1"))) {
+      throw new BadInputException("--coords, --origins, --profile and --part need a GRAPH");
     }
     var progress = new StepPrinter();
     try (Blackboard connected = cluster.connect()) {
@@ -138,50 +144,90 @@ public final class LoadCommand implements Runnable {
     if (!Files.isDirectory(scratch)) {
       throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");
     }
-    var columns = new Columns(scratch);
+    List<ProfileFile> named = profiles.read();
     var progress = new StepPrinter();
     try (Blackboard connected = cluster.connect()) {
-      var loader = new Loader(connected, cluster.space, deployment, progress);
-      if (replace) {
-        loader.takeTurn();
+      var list = new ProfileList(connected, cluster.space, progress);
+      List<ProfileFile> all = ProfileOptions.complete(named, file, replace, list);
+      // Each takes its turn among rival releases now, so that the same loader wins for all.
+      List<Loader> loaders = new ArrayList<>();
+      for (ProfileFile one : all) {
+        if (!ProfileOptions.isCar(one)) {
+          list.check(one.profile().name(), replace);
+        } else if (!ProfileOptions.entry(one).text().isEmpty()) {
+          MeridianSpace.requireFinalized(connected, "a profile");
+        }
+        loaders.add(new Loader(connected, spaceOf(one), deployment, progress));
+        if (replace) {
+          loaders.getLast().takeTurn();
+        }
       }
-      long edges;
-      try (var leftovers = new LeftoverReport(leftoversFile, cluster.space)) {
-        BiFunction<GraphParts, Optional<ServedGraph.Source>, Loader.Job> jobs =
-            (graph, source) -> {
-              vertices = graph.vertexCount();
-              return new Loader.Job(
-                  graph,
-                  origins(graph, progress),
-                  replace,
-                  leftovers,
-                  share,
-                  columns,
-                  tiers,
-                  source);
-            };
-        edges =
-            file != null
-                ? loader.load(
-                    jobs.apply(
-                        graphs.parts(
-                            file,
-                            connected.client().currentMap().join().level(),
-                            columns,
-                            progress),
-                        Optional.empty()))
-                : loader.reload(served ->
-                    jobs.apply(
-                        StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns),
-                        Optional.of(served.source())));
+      for (int i = 0; i < all.size(); i++) {
+        ProfileFile one = all.get(i);
+        boolean isCar = ProfileOptions.isCar(one);
+        if (!isCar && share.isFirst()) {
+          list.begin(ProfileOptions.entry(one));
+        }
+        boolean hasOrigins = named.isEmpty() ? isCar : named.contains(one);
+        long edges = load(one, loaders.get(i), hasOrigins, connected, progress);
+        String whose = all.size() == 1 && isCar ? "" : " for " + one.profile().name();
+        if (!share.isFirst()) {
+          System.out.printf("Loaded part %s%s in %.1f s%n", part, whose, progress.seconds());
+          continue;
+        }
+        if (isCar) {
+          list.noteCar(ProfileOptions.entry(one));
+        } else {
+          list.finish(ProfileOptions.entry(one), edges);
+        }
+        System.out.printf(
+            "Loaded %,d vertices, %,d edges and %,d origins%s in %.1f s%n",
+            vertices, edges, loaders.get(i).originCount(), whose, progress.seconds());
       }
-      if (share.number() > 1) {
-        System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());
-        return;
+    }
+  }
+
+  private String spaceOf(ProfileFile one) {
+    return ProfileOptions.isCar(one)
+        ? cluster.space
+        : MeridianSpace.ofProfile(cluster.space, one.profile().name());
+  }
+
+  /** Returns the count of the edges. */
+  private long load(
+      ProfileFile one,
+      Loader loader,
+      boolean hasOrigins,
+      Blackboard connected,
+      StepPrinter progress) {
+    var columns = new Columns(scratch);
+    Path report =
+        leftoversFile == null || ProfileOptions.isCar(one)
+            ? leftoversFile
+            : leftoversFile.resolveSibling(one.profile().name() + "-" + leftoversFile.getFileName());
+    try (var leftovers = new LeftoverReport(report, spaceOf(one))) {
+      BiFunction<GraphParts, Optional<ServedGraph.Source>, Loader.Job> jobs =
+          (graph, source) -> {
+            vertices = graph.vertexCount();
+            return new Loader.Job(
+                graph,
+                hasOrigins ? origins(graph, progress) : List.of(),
+                replace,
+                leftovers,
+                Share.parse(part),
+                columns,
+                tiers,
+                source);
+          };
+      if (file == null) {
+        return loader.reload(served ->
+            jobs.apply(
+                StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns),
+                Optional.of(served.source())));
       }
-      System.out.printf(
-          "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
-          vertices, edges, loader.originCount(), progress.seconds());
+      FormatLevel level = connected.client().currentMap().join().level();
+      GraphParts graph = graphs.parts(file, one.profile(), level, columns, progress);
+      return loader.load(jobs.apply(graph, Optional.empty()));
     }
   }
 

@@ -40,6 +40,9 @@ public final class RouteCommand implements Callable<Integer> {
       description = "How far a position may be from a road. Default: 10000.")
   private @Nullable Integer radius;
 
+  @Option(names = "--profile", paramLabel = "NAME", description = "Who travels. Default: the car.")
+  private @Nullable String profile;
+
   @Option(names = "--path", description = "Print the vertices too.")
   private boolean path;
 
@@ -52,13 +55,14 @@ public final class RouteCommand implements Callable<Integer> {
       throw new BadInputException("give either --from or --origin");
     }
     String target =
-        "/v1/route?%s=%s&to=%s&path=%b%s"
+        "/v1/route?%s=%s&to=%s&path=%b%s%s"
             .formatted(
                 from == null ? "origin" : "from",
                 URLEncoder.encode(String.valueOf(from == null ? origin : from), UTF_8),
                 URLEncoder.encode(to, UTF_8),
                 path,
-                radius == null ? "" : "&radius=" + radius);
+                radius == null ? "" : "&radius=" + radius,
+ profile == null ? "" : "&profile=" + URLEncoder.encode(profile, UTF_8));
     return service.use(client -> {
       print(client.get(target));
       return 0;

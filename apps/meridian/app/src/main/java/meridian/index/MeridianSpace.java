@@ -57,6 +57,16 @@ public final class MeridianSpace {
     return cluster.space(spec.name(), rules(spec));
   }
 
+  /** The name of the space that holds a profile's map. */
+  public static String ofProfile(String carSpace, String profile) {
+    return carSpace + "-" + profile;
+  }
+
+  /** Tells a space from any other of its name, in this cluster or another. */
+  public static String lastingName(Blackboard cluster, SpaceInfo spec) {
+    return Long.toHexString(cluster.client().knownCluster().orElseThrow()) + "." + spec.id();
+  }
+
   public static boolean isMeridian(SpaceInfo spec) {
     return Stream.of(Catalog.class, Shape.class, Change.class).allMatch(type -> has(spec, type));
   }

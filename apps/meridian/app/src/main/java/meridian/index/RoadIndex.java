@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.ProfileRow;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -106,7 +107,8 @@ public final class RoadIndex {
           Streets.class,
           WayPage.class,
           Outpost.class,
-          BuildStart.class);
+          BuildStart.class,
+          ProfileRow.class);
 
   private final Tables tables;
   private final Catalog catalog;

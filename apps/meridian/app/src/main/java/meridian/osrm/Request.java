@@ -153,11 +153,16 @@ public final class Request {
             .collect(Collectors.joining("&")));
   }
 
-  private void refuseWhatIsNotServed(List<String> ownOptions) {
-    String profile = call().path("profile");
-    if (!profile.equals("driving") && OTHER_VEHICLE.matcher(profile).find()) {
-      throw Refusal.INVALID_VALUE.because("Meridian routes only cars; ask for the profile driving");
+  /** For the name of a profile that is not loaded. */
+  public static void refuseOtherVehicle(String profile) {
+    if (OTHER_VEHICLE.matcher(profile).find()) {
+      throw Refusal.INVALID_VALUE.because(
+          "the profile %s is not loaded; ask for driving, or add it with 'meridian load --profile'"
+              .formatted(Numbers.shown(profile)));
     }
+  }
+
+  private void refuseWhatIsNotServed(List<String> ownOptions) {
     for (String name : call().parameters().keySet()) {
       if (!ownOptions.contains(name) && !COMMON_OPTIONS.contains(name)) {
         throw Refusal.INVALID_QUERY.because(

@@ -24,6 +24,18 @@ record CacheFit(long cacheBytes, int regions) {
     return Math.max(heapBytes / 16, (heapBytes - FLOOR_BYTES) / 5 * 3);
   }
 
+  /** A map as large as all that share the cache, given one of them and its share. */
+  static Catalog whole(Catalog map, double share) {
+    return new Catalog(
+        map.key(),
+        (long) (map.vertexCount() / share),
+        (long) (map.edgeCount() / share),
+        map.root(),
+        map.firstIds(),
+        map.map(),
+        map.firstCell());
+  }
+
   /** Before anything is fetched. */
   Optional<String> expect(Catalog map) {
     long leastBytes = map.edgeCount() * BYTES_PER_EDGE / regions + idBytes(map, regions);

@@ -1,5 +1,10 @@
 package meridian.service;
 
+import meridian.index.RoadIndex;
+import meridian.graph.BadInputException;
+import java.util.function.IntPredicate;
+import java.util.function.Function;
+import java.util.BitSet;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
@@ -45,38 +50,99 @@ final class Incidents {
     routes
         .get("/v1/incidents", Need.READ, atARun.and("start"), incidents::list)
         .get(ONE, Need.READ, atARun, incidents::show)
-        .put(ONE, Need.WRITE, RouteInput.BODY, incidents::put)
-        .delete(ONE, Need.WRITE, incidents::end);
+        .put(ONE, Need.WRITE, RouteInput.BODY.and(Profiles.PARAMETER), incidents::put)
+        .delete(ONE, Need.WRITE, RouteInput.parameters(Profiles.PARAMETER), incidents::end);
   }
 
   private CompletableFuture<Response> put(HttpCall call) {
     String name = name(call);
     return change(
         call,
-        (index, wanted) -> {
-          var asked = IncidentRequest.of(call.body());
-          return index
-              .rows(wanted)
-              .incident(idOf(name), name, asked.ends(), endMillis(asked.ttlSeconds()));
-        });
+        to ->
+            save(call, to, beginning(call, name, _ -> false))
+                .exceptionallyCompose(failure -> putElsewhere(call, name, to, failure)),
+        beginning(call, name, _ -> true));
+  }
+
+  private Writer.Translator beginning(HttpCall call, String name, IntPredicate excused) {
+    return (index, wanted) -> {
+      var asked = IncidentRequest.of(call.body());
+      return index
+          .rows(wanted)
+          .incident(idOf(name), name, asked.ends(), endMillis(asked.ttlSeconds()), excused);
+    };
+  }
+
+  /** The car lists an incident even on roads that only other profiles have. */
+  private CompletableFuture<Writer.Outcome> putElsewhere(
+      HttpCall call, String name, SpaceLink to, Throwable failure) {
+    if (!link.profiles.isCar(to) || !(failure.getCause() instanceof BadInputException)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return link.profiles
+        .fed()
+        .thenCompose(members -> Profiles.all(members.stream().map(it -> edgesOf(it, call)).toList()))
+        .thenComposeAsync(
+            known ->
+                known.stream().allMatch(BitSet::isEmpty)
+                    ? CompletableFuture.failedFuture(failure)
+                    : save(
+                        call,
+                        to,
+                        beginning(call, name, i -> known.stream().anyMatch(it -> it.get(i)))),
+            call.executor());
+  }
+
+  private static CompletableFuture<BitSet> edgesOf(Profiles.Member member, HttpCall call) {
+    return member
+        .link()
+        .mirror()
+        .fresh(Writer.PATIENCE)
+        .thenCompose(_ ->
+            member
+                .link()
+                .prepareWrites(
+                    call,
+                    view ->
+                        RoadIndex.of(view)
+                            .rows(_ -> true)
+                            .loadedAmong(IncidentRequest.of(call.body()).ends())));
   }
 
   /** Ending an unknown incident succeeds, since it may just have ended by itself. */
   private CompletableFuture<Response> end(HttpCall call) {
     long id = idOf(name(call));
-    return change(
-        call,
+    Writer.Translator ending =
         (index, wanted) ->
-            TrafficBatch.ofTuples(
-                1, wanted, _ -> IncidentReport.ending(index.catalog().map(), id)));
+            TrafficBatch.ofTuples(1, wanted, _ -> IncidentReport.ending(index.catalog().map(), id));
+    return change(call, to -> save(call, to, ending), ending);
   }
 
-  private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
-    Writer.Saver saver = (space, tuples) -> link.timedWrites.save(call, space, tuples);
-    return link.admitChange(
+  /**
+   * @param first saves the change for the profile that the request names
+   * @param onward for those that share its traffic, if that is the car
+   */
+  private CompletableFuture<Response> change(
+      HttpCall call,
+      Function<SpaceLink, CompletableFuture<Writer.Outcome>> first,
+      Writer.Translator onward) {
+    Function<Writer.Outcome, CompletableFuture<SharedWrite>> passOn =
+        cars -> SharedWrite.after(cars, call, link.profiles, it -> save(call, it.link(), onward));
+    return link.profiles.on(
         call,
-        () ->
-            link.write(call, Traffic.isLarge(call), translator, saver).thenApply(Origins::receipt));
+        to ->
+            link.admitChange(
+                call,
+                () ->
+                    link.profiles.isCar(to)
+                        ? first.apply(to).thenCompose(passOn).thenApply(Origins::receipt)
+                        : first.apply(to).thenApply(SharedWrite::alone).thenApply(Origins::receipt)));
+  }
+
+  private static CompletableFuture<Writer.Outcome> save(
+      HttpCall call, SpaceLink to, Writer.Translator translator) {
+    Writer.Saver saver = (space, tuples) -> to.timedWrites.save(call, space, tuples);
+    return to.write(call, Traffic.isLarge(call), translator, saver);
   }
 
   private static String name(HttpCall call) {
@@ -102,7 +168,7 @@ final class Incidents {
 
   private CompletableFuture<Response> show(HttpCall call) {
     String name = name(call);
-    return link.longJob(
+    return link.profiles.longJob(
         call,
         view -> {
           Incident incident = view.get(Incident.class, Catalog.KEY, idOf(name));
@@ -118,10 +184,10 @@ final class Incidents {
 
   private CompletableFuture<Response> list(HttpCall call) {
     long start = call.number("start", 0, Long.MAX_VALUE).orElse(0);
-    return link.longJob(call, view -> page(view, start));
+    return link.profiles.longJob(call, view -> page(view, start, Profiles.parameterOf(call)));
   }
 
-  private static Response page(MirrorView view, long start) {
+  private static Response page(MirrorView view, long start, String profile) {
     List<Map<String, Object>> listed = new ArrayList<>();
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", view.version()));
     reply.put("incidents", listed);
@@ -130,7 +196,7 @@ final class Incidents {
       if (weight >= PAGE_WEIGHT) {
         reply.put(
             "next",
-            "/v1/incidents?start=%d&stale=ok&min_run=%d".formatted(incident.id(), view.version()));
+            "/v1/incidents?start=%d&stale=ok&min_run=%d".formatted(incident.id(), view.version()) + profile);
         break;
       }
       listed.add(fields(incident));

@@ -62,11 +62,11 @@ final class IsochroneApi {
     routes.get(
         "/v1/isochrone",
         Need.READ,
-        Rider.INPUT.and("mode", "seconds", "radius"),
+        Rider.INPUT.and("mode", "seconds", "radius", Profiles.PARAMETER),
         call ->
             isByTransit(call)
                 ? transit.reach(call)
-                : link.longJob(call, new IsochroneApi(call)::answer));
+                : link.profiles.longJob(call, new IsochroneApi(call)::answer));
   }
 
   private static boolean isByTransit(HttpCall call) {
@@ -74,7 +74,7 @@ final class IsochroneApi {
     if (!mode.equals("car") && !mode.equals("transit")) {
       throw HttpError.badRequest("mode must be car or transit");
     }
-    for (String other : mode.equals("car") ? Rider.PARAMETERS : List.of("radius")) {
+    for (String other : mode.equals("car") ? Rider.PARAMETERS : List.of("radius", Profiles.PARAMETER)) {
       if (call.query(other).isPresent()) {
         throw HttpError.badRequest(other + " does not go with mode=" + mode);
       }

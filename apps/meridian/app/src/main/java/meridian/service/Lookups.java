@@ -55,7 +55,7 @@ final class Lookups {
             call.flag("path"),
             call.flag("geometry"));
     count.increment();
-    return link.route(call, trip);
+    return link.profiles.on(call, own -> own.route(call, trip));
   }
 
   static Response answer(Trip trip, RoadIndex index, long run) {

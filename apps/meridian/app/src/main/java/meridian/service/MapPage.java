@@ -51,7 +51,7 @@ final class MapPage {
             Place.latitude(sides[3]));
     int most = (int) call.number("most", 1, MAX_ROADS).orElse(10_000);
     boolean onlyClosed = call.flag("closed");
-    return link.longJob(
+    return link.profiles.longJob(
         call,
         view -> {
           RoadIndex index = RoadIndex.of(view);

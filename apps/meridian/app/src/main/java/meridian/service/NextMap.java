@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.util.function.LongSupplier;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
@@ -21,7 +22,7 @@ final class NextMap {
 
   private final Space space;
   private final Mirror mirror;
-  private final long cacheBytes;
+  private final LongSupplier cacheBytes;
   private final Runnable onCached;
   private CompletableFuture<?> fetching = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> looking = CompletableFuture.completedFuture(true);
@@ -30,7 +31,7 @@ final class NextMap {
   private volatile long cachedMap;
   private volatile boolean isFetching;
 
-  NextMap(Space space, Mirror mirror, long cacheBytes, Runnable onCached) {
+  NextMap(Space space, Mirror mirror, LongSupplier cacheBytes, Runnable onCached) {
 
     this.space = space;
     this.mirror = mirror;
@@ -73,7 +74,7 @@ final class NextMap {
   private void fetch(Catalog map) {
     isFetching = true;
     try {
-      RoadIndex.warm(space, mirror, cacheBytes, map);
+      RoadIndex.warm(space, mirror, cacheBytes.getAsLong(), map);
     } finally {
       isFetching = false;
     }

@@ -2,6 +2,7 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.ConcurrentHashMap;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
 import blackboard.web.HttpCall;
@@ -51,12 +52,10 @@ final class Origins implements AutoCloseable {
 
   private final SpaceLink link;
   private final KeptSets kept;
-  private final SharedRead<Response> listing;
+  private final Map<SpaceLink, SharedRead<Response>> listings = new ConcurrentHashMap<>();
 
   Origins(SpaceLink link) {
     this.link = link;
-    listing =
-        new SharedRead<>(() -> Response.json(Map.of("origins", Standings.origins(link.space()))));
     long bytes = Math.min(KEPT_BYTES, link.memory().readersLimitBytes() / 4);
     kept = new KeptSets(link.memory().open(Use.PINS), bytes, Columns.TEMPORARY.folder());
   }
@@ -65,6 +64,14 @@ final class Origins implements AutoCloseable {
    * It holds no room while it waits for the cluster, since stale lookups need that in an outage.
    */
   CompletableFuture<Response> list(HttpCall call) {
+    return link.profiles.on(call, own -> list(call, listings.computeIfAbsent(own, Origins::listing)));
+  }
+
+  private static SharedRead<Response> listing(SpaceLink link) {
+    return new SharedRead<>(() -> Response.json(Map.of("origins", Standings.origins(link.space()))));
+  }
+
+  private CompletableFuture<Response> list(HttpCall call, SharedRead<Response> listing) {
     return link.admit(
         call,
         () ->
@@ -105,8 +112,12 @@ final class Origins implements AutoCloseable {
         call, (index, wanted) -> TrafficBatch.ofTuples(1, wanted, _ -> index.remove(name)));
   }
 
-  /** It starts from a fresh run, so that it knows the vertices of a map that was just released. */
   private CompletableFuture<Response> change(HttpCall call, Writer.Translator translator) {
+    return link.profiles.on(call, own -> change(call, own, translator));
+  }
+
+  /** It starts from a fresh run, so that it knows the vertices of a map that was just released. */
+  private static CompletableFuture<Response> change(HttpCall call, SpaceLink link, Writer.Translator translator) {
     Mirror mirror = link.mirror();
     return link.admitChange(
         call,
@@ -115,7 +126,7 @@ final class Origins implements AutoCloseable {
                 .fresh(FRESH_WAIT)
                 .thenCompose(_ -> giveWay(mirror, MOST_PAUSES))
                 .thenCompose(_ -> link.write(call, true, translator, AsyncSpace::write))
-                .thenApply(Origins::receipt));
+                .thenApply(SharedWrite::alone).thenApply(Origins::receipt));
   }
 
   /** A change of an origin puts off a switch of maps, so it waits a little for one that is due. */
@@ -131,16 +142,24 @@ final class Origins implements AutoCloseable {
   }
 
   /** The reply to a change that has one run. */
-  static Response receipt(Writer.Outcome outcome) {
+  static Response receipt(SharedWrite saved) {
+    Writer.Outcome outcome = saved.outcome();
     Map<String, Object> reply = new LinkedHashMap<>();
     reply.put("run", Arrays.stream(outcome.runs()).max().orElseThrow());
     if (!outcome.warnings().isEmpty()) {
       reply.put("warnings", outcome.warnings().stream().map(TrafficBatch.Remark::reason).toList());
     }
+    if (!saved.profileRuns().isEmpty()) {
+      reply.put(SharedWrite.RUNS_FIELD, saved.profileRuns());
+    }
     return Response.json(reply);
   }
 
   CompletableFuture<Response> reach(HttpCall call) {
+    return link.profiles.on(call, own -> reach(call, own));
+  }
+
+  private CompletableFuture<Response> reach(HttpCall call, SpaceLink link) {
     String origin = Place.required(call, "origin");
     int size = (int) call.number("page_size", 1, LARGEST_PAGE).orElse(USUAL_PAGE);
     OptionalLong start = call.number("start", 0, Long.MAX_VALUE);
@@ -151,7 +170,7 @@ final class Origins implements AutoCloseable {
         new KeptSets.Name(space, call.query(Cursors.MAP).orElse(""), origin, run.orElse(-1));
     Optional<ReachPage> later = kept.page(asked, place, start.orElse(-1), size);
     if (later.isPresent()) {
-      return reply(asked, later.get(), place, size).now();
+      return reply(call, asked, later.get(), place, size).now();
     }
     Cursors cursors = link.cursors();
     return link.longJob(
@@ -160,11 +179,11 @@ final class Origins implements AutoCloseable {
           cursors.requireSameMap(call, run, view);
           var set = new KeptSets.Name(space, cursors.mapOf(view), origin, view.version());
           ReachPage whole = RoadIndex.of(view).reach(origin, start, SLAB_VERTICES);
-          return reply(set, kept.begin(set, whole, size), 0, size);
+          return reply(call, set, kept.begin(set, whole, size), 0, size);
         });
   }
 
-  private static Response reply(KeptSets.Name set, ReachPage page, int place, int size) {
+  private static Response reply(HttpCall call, KeptSets.Name set, ReachPage page, int place, int size) {
     Map<String, Object> reply = new LinkedHashMap<>();
     reply.put("run", set.run());
     reply.put("vertices", page.vertices());
@@ -176,7 +195,7 @@ final class Origins implements AutoCloseable {
                 "next",
                 "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
                         .formatted(origin, size, vertex, set.run(), place + page.vertices().length)
-                    + Cursors.parameter(set.map())));
+                    + Cursors.parameter(set.map()) + Profiles.parameterOf(call)));
     return Response.json(reply);
   }
 

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import meridian.osrm.Request;
+import java.util.function.Function;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -113,10 +115,11 @@ final class OsrmApi {
         long trips = query.tripCount();
         // Its stops take up to fifty times the bytes of its URL, so it is read again in its turn.
         yield () ->
-            tables.send(
+            forProfile(parsed, own -> tables.send(
+                own,
                 parsed,
                 trips,
-                (index, run) -> new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run));
+                (index, run) -> new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run)));
       }
       default ->
           throw (SERVICES.contains(service) ? Refusal.NOT_IMPLEMENTED : Refusal.INVALID_SERVICE)
@@ -124,7 +127,26 @@ final class OsrmApi {
     };
   }
 
+  /** OSRM ignores the profile's name, so clients send any, and one that is unknown means the car. */
+  private CompletableFuture<Response> forProfile(
+      HttpCall call, Function<SpaceLink, CompletableFuture<Response>> work) {
+    String name = call.path("profile");
+    return Profiles.isCar(name)
+        ? work.apply(link)
+        : link.profiles.find(
+            call,
+            name,
+            found -> {
+              if (found.isEmpty()) Request.refuseOtherVehicle(name);
+              return work.apply(found.map(Profiles.Member::link).orElse(link));
+            });
+  }
+
   private CompletableFuture<Response> run(Query query) {
+    return forProfile(query.request().call(), own -> run(query, own));
+  }
+
+  private static CompletableFuture<Response> run(Query query, SpaceLink link) {
     HttpCall call = query.request().call();
     if (!query.isLong()) {
       return link.lookUp(call, query::answer);

@@ -29,7 +29,7 @@ record Rider(
           "max_changes");
 
   static final RouteInput INPUT =
-      Service.AT_A_RUN.and("from", "to").and(PARAMETERS.toArray(String[]::new));
+      Service.FRESHNESS.and("from", "to").and(PARAMETERS.toArray(String[]::new));
 
   private static final int USUAL_CHANGE_SECONDS = 60;
   private static final int USUAL_WALK_METRES = 400;

@@ -51,7 +51,10 @@ public final class Service implements AutoCloseable {
           Runtime.getRuntime().maxMemory() / 16 / MAX_BODY_BYTES, 2, WebServer.USUAL_BODIES_HELD);
 
   /** The parameters by which a read chooses its run. */
-  static final RouteInput AT_A_RUN = RouteInput.parameters("stale", "min_run", "wait_ms");
+  static final RouteInput FRESHNESS = RouteInput.parameters("stale", "min_run", "wait_ms");
+
+  /** For a read of the roads, each profile of which has its own runs. */
+  static final RouteInput AT_A_RUN = FRESHNESS.and(Profiles.PARAMETER);
 
   /**
    * How to serve.
@@ -196,7 +199,7 @@ public final class Service implements AutoCloseable {
     origins = new Origins(link);
     var timetables = new TransitLink(cluster, space, log);
     transit = new TransitApi(link, timetables, options.threads());
-    memory.follow().accept(() -> link.cachedBytes() + timetables.cachedBytes());
+    memory.follow().accept(() -> cachedBytes() + timetables.cachedBytes());
     try {
       link.start();
       timetables.start(options.warm() && options.region().isEmpty(), options.warmUp());
@@ -234,6 +237,10 @@ public final class Service implements AutoCloseable {
     }
   }
 
+  private long cachedBytes() {
+    return link.profiles.allLinks().mapToLong(SpaceLink::cachedBytes).sum();
+  }
+
   public URI url() {
     return URI.create(server.url());
   }
@@ -253,20 +260,21 @@ public final class Service implements AutoCloseable {
         .post(
             "/v1/traffic",
             Need.WRITE,
-            RouteInput.BODY.and("add", SentAt.PARAMETER, FeedPlace.PARAMETER),
+            RouteInput.BODY.and("add", SentAt.PARAMETER, FeedPlace.PARAMETER, Profiles.PARAMETER),
             traffic::postWeights)
         .get("/v1/status", Need.MONITOR, _ -> status())
         .translating(Service::translate);
   }
 
   Routes routes() {
+    RouteInput profile = RouteInput.parameters(Profiles.PARAMETER);
     Routes routes =
         routes(lookups, traffic)
             .post(
                 "/v1/speeds",
                 Need.WRITE,
                 RouteInput.BODY.and(
-                    "ttl", "observed_at", "by", SentAt.PARAMETER, FeedPlace.PARAMETER),
+                    "ttl", "observed_at", "by", SentAt.PARAMETER, FeedPlace.PARAMETER, Profiles.PARAMETER),
                 traffic::postSpeeds)
             .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
             .get(
@@ -279,9 +287,9 @@ public final class Service implements AutoCloseable {
                 Need.MONITOR,
                 RouteInput.parameters("at"),
                 call -> RegionList.get(call, link))
-            .get("/v1/origins", Need.READ, origins::list)
-            .post("/v1/origins", Need.WRITE, RouteInput.BODY, origins::define)
-            .delete("/v1/origins/{name}", Need.WRITE, origins::remove)
+            .get("/v1/origins", Need.READ, profile, origins::list)
+            .post("/v1/origins", Need.WRITE, profile.andBody(), origins::define)
+            .delete("/v1/origins/{name}", Need.WRITE, profile, origins::remove)
             .get("/health", Need.NO_TOKEN, _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", Need.NO_TOKEN, _ -> ready())
             .metrics("meridian_", Need.MONITOR, _ -> metrics().now());
@@ -322,6 +330,10 @@ public final class Service implements AutoCloseable {
     options.region().ifPresent(region -> status.put("region", region.toString()));
     link.warning().ifPresent(warning -> status.put("warning", warning));
     transit.status().ifPresent(it -> status.put("transit", it));
+    Map<String, Object> profiles = link.profiles.status(view);
+    if (!profiles.isEmpty()) {
+      status.put("profiles", profiles);
+    }
     status.put("space", space);
     status.put("space_id", view.space().id());
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
@@ -364,7 +376,7 @@ public final class Service implements AutoCloseable {
         "meridian_http_threads",
         "Threads that serve the busy connections.",
         threads.workingCount());
-    metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
+    metrics.gauge("meridian_cache_bytes", "The size of the cache.", cachedBytes());
     metrics.gauge(
         "meridian_ready",
         "1 once the cache is warm.",
@@ -401,7 +413,7 @@ public final class Service implements AutoCloseable {
     if (link.isWarm()) {
       MirrorView view = link.latest();
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
-      metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked());
+      metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked() + link.profiles.failedTasks());
       metrics.gauge(
           "meridian_followed_partitions",
           "Partitions that push each run to this service.",
@@ -410,7 +422,7 @@ public final class Service implements AutoCloseable {
     metrics.gauge(
         "meridian_needs_rebuild",
         "1 while lookups are refused after an accepted loss of data.",
-        link.needsRebuild() ? 1 : 0);
+        link.profiles.allLinks().anyMatch(SpaceLink::needsRebuild) ? 1 : 0);
     return metrics.response();
   }
 

@@ -46,6 +46,7 @@ final class SpaceLink implements AutoCloseable {
   /** A lookup that will not wait for a run may still fetch a tuple from a cluster that works. */
   private static final int LEAST_FETCH_MILLIS = 2000;
 
+  private static final long LEAST_SHARE_BYTES = 1 << 20;
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration ORIGINS_WAIT = Duration.ofSeconds(3);
 
@@ -84,11 +85,10 @@ final class SpaceLink implements AutoCloseable {
   private final Account memory;
   private final Charge cache;
   private final Admission admission;
-  private final LongJobs longJobs = new LongJobs("long-job", 2);
+  private final LongJobs longJobs;
 
   /** They have threads of their own, so that a dump and a large read do not hold each other up. */
-  private final LongJobs largeWrites =
-      new LongJobs("large-write", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+  private final LongJobs largeWrites;
 
   private final Searchers searchers;
   private final @Nullable Regions regions;
@@ -98,6 +98,7 @@ final class SpaceLink implements AutoCloseable {
   /** Completes with the cluster's reason once it refuses this service for good. */
   final CompletableFuture<String> barred = new CompletableFuture<>();
 
+  final Profiles profiles;
   final ClusterClock clock;
   final FeedAge feedAge = new FeedAge();
   final TimedWrites timedWrites = new TimedWrites(this);
@@ -110,6 +111,7 @@ final class SpaceLink implements AutoCloseable {
   private volatile boolean warm;
   private volatile boolean needsRebuild;
   private volatile boolean closed;
+  private volatile double cacheShare = 1;
   private int lossCountAtOpening;
 
   private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
@@ -137,18 +139,74 @@ final class SpaceLink implements AutoCloseable {
     Region region = options.region().orElse(null);
     regions = region == null ? null : new Regions(region, options, searchers, this::isWarm);
     cacheFit = new CacheFit(options.cacheBytes(), region == null ? 1 : region.count());
+    longJobs = new LongJobs("long-job", 2);
+    largeWrites =
+        new LongJobs("large-write", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+    profiles = new Profiles(cluster, name, this);
+  }
+
+  /** It has a cache of its own, and no regions. The threads and the room for requests are shared. */
+  private SpaceLink(SpaceLink car, String name, String profile) {
+    this.name = name;
+    cluster = car.cluster;
+    options = car.options;
+    log = line -> car.log.accept(profile + ": " + line);
+    memory = car.memory;
+    clock = car.clock;
+    rulesUpgrade = new RulesUpgrade(cluster, log);
+    cache = memory.open(Use.TUPLES);
+    admission = car.admission;
+    preparation = new Preparation((_, _) -> {}, car.preparation.cached());
+    searchers = car.searchers;
+    regions = null;
+    cacheFit = new CacheFit(options.cacheBytes(), 1);
+    longJobs = car.longJobs;
+    largeWrites = car.largeWrites;
+    profiles = car.profiles;
+  }
+
+  /** Starts a link to a profile's space, without waiting for it. */
+  SpaceLink beside(String space, String profile, double share) {
+    var link = new SpaceLink(this, space, profile);
+    link.cacheShare = share;
+    link.follower.start();
+    return link;
+  }
+
+  /** The caches of all profiles together keep within the service's bound. */
+  synchronized void useShareOfCache(double share) {
+    Open now = open;
+    boolean isNew = share != cacheShare;
+    cacheShare = share;
+    if (isNew && now != null) {
+      now.mirror().resize(cacheBytes());
+    }
+  }
+
+  private long cacheBytes() {
+    return cacheShare == 1 ? options.cacheBytes() : Math.max(LEAST_SHARE_BYTES, (long) (options.cacheBytes() * cacheShare));
   }
 
   /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */
   void start() throws InterruptedException {
     refresh();
     follower.start();
-    var _ = firstWarming.await(options.warmUp().toMillis(), TimeUnit.MILLISECONDS);
+    long start = System.nanoTime();
+    awaitFirstWarming(options.warmUp());
+    profiles.awaitWarmth(options.warmUp().minusNanos(System.nanoTime() - start));
+  }
+
+  void awaitFirstWarming(Duration patience) throws InterruptedException {
+    var _ = firstWarming.await(patience.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void follow() {
     try {
+      if (!isCar()) {
+        refresh();
+      }
       while (!closed) {
+        watchProfiles();
         warmUp();
         watchMap();
         firstWarming.countDown();
@@ -158,6 +216,24 @@ final class SpaceLink implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       // Closed.
+    }
+  }
+
+  private boolean isCar() {
+    return profiles.isCar(this);
+  }
+
+  /** The first cache to be filled must know its share, so this waits for the list a little. */
+  private void watchProfiles() {
+    try {
+      if (isCar() && open != null) {
+        CompletableFuture<?> watching = profiles.watch();
+        if (!isFilled && options.warm()) {
+          watching.copy().orTimeout(ORIGINS_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+        }
+      }
+    } catch (BlackboardException | CompletionException | HttpError _) {
+      // The space is gone, or the cluster did not answer; the next round looks again.
     }
   }
 
@@ -189,7 +265,7 @@ final class SpaceLink implements AutoCloseable {
         rulesUpgrade.requireCurrentOrAdmin(spec.get());
         Space space = MeridianSpace.open(cluster, spec.get());
         var cursors = Cursors.of(cluster.client(), space.spec());
-        Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
+        Mirror mirror = space.mirror(cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
           regions.join(cluster.client(), space, mirror);
         }
@@ -204,7 +280,10 @@ final class SpaceLink implements AutoCloseable {
                 MeridianSpace.blueprint(space.spec()),
                 cursors,
                 Currency.of(space, mirror));
-        nextMap = new NextMap(space, mirror, options.cacheBytes(), this::cachedNewMap);
+        nextMap = new NextMap(space, mirror, this::cacheBytes, this::cachedNewMap);
+        if (cacheShare < 1) {
+          mirror.resize(cacheBytes());
+        }
       }
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));
@@ -254,7 +333,7 @@ final class SpaceLink implements AutoCloseable {
       RoadIndex.warm(now.space(), now.mirror(), 0);
       warm = true;
       log.accept(
-          "The service is warm, after %.1f s"
+          ((isCar() ? "The service" : "The profile") + " is warm, after %.1f s")
               .formatted((double) (System.nanoTime() - start) / 1e9));
     } catch (NotLoadedException | BlackboardException | CompletionException _) {
       // Still loading, or the cluster did not answer; the next round goes on from what is cached.
@@ -264,25 +343,25 @@ final class SpaceLink implements AutoCloseable {
   /** Any replica serves this, so a service that starts in an outage does not meet its end cold. */
   private void fill(Open now, long startNanos) {
     Catalog map = RoadIndex.of(now.mirror().latest()).catalog();
-    cacheFit.expect(map).ifPresent(this::warnOfCache);
+    cacheFit.expect(CacheFit.whole(map, cacheShare)).ifPresent(this::warnOfCache);
     List<String> origins = originsAtHand(now);
     var filled = new CompletableFuture<Long>();
     try (var aside = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
       aside.execute(() -> preparation.rehearse().accept(origins, filled));
       try {
         RoadIndex.warmCells(
-            now.mirror(), options.cacheBytes(), RoadIndex.of(now.mirror().latest()).catalog());
+            now.mirror(), cacheBytes(), RoadIndex.of(now.mirror().latest()).catalog());
         filled.complete(System.nanoTime());
       } finally {
         filled.cancel(false);
       }
       cacheFit
-          .judge(map, cachedBytes())
+          .judge(CacheFit.whole(map, cacheShare), (long) (cachedBytes() / cacheShare))
           .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
       log.accept(
           "Cached %,d MiB in %.1f s"
               .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - startNanos) / 1e9));
-      preparation.cached().accept(cachedBytes());
+      preparation.cached().accept(profiles.allLinks().mapToLong(SpaceLink::cachedBytes).sum());
     }
   }
 
@@ -550,15 +629,21 @@ final class SpaceLink implements AutoCloseable {
     return memory;
   }
 
-  @Override
-  public void close() {
+  /** Lets go of the space, but not of what it shares with other links. */
+  void leave() {
     closed = true;
     follower.interrupt();
     rulesUpgrade.close();
+    forget();
+  }
+
+  @Override
+  public void close() {
+    leave();
+    profiles.close();
     longJobs.close();
     largeWrites.close();
     searchers.close();
-    forget();
     if (regions != null) {
       regions.close();
     }

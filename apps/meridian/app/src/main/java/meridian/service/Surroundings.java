@@ -19,14 +19,16 @@ record Surroundings(Live live, Footways footways, Optional<MirrorView> roads) {
     return new Surroundings(live, Footways.STRAIGHT, Optional.empty());
   }
 
-  static Surroundings of(Live live, MirrorView view, Tiles tiles) {
-    if (view.get(Catalog.class, Catalog.KEY) == null) return withoutMap(live);
+  /** Walks follow the foot profile's map if there is one, and else the car's. */
+  static Surroundings of(Live live, MirrorView roads, Optional<MirrorView> paths, Tiles tiles) {
+    if (roads.get(Catalog.class, Catalog.KEY) == null) return withoutMap(live);
+    MirrorView view = paths.orElse(roads);
     RoadIndex map = RoadIndex.of(view);
     // An accepted loss may take a release back, whose number another map then gets.
     Object ground =
         List.of(view.space().id(), view.space().lossesBefore(view.version()), map.catalog().map());
     Footways footways = map.hasStreets() ? new StreetWalks(map, ground, tiles) : Footways.STRAIGHT;
-    return new Surroundings(live, footways, Optional.of(view));
+    return new Surroundings(live, footways, Optional.of(roads));
   }
 
   RoadIndex map() {

@@ -36,7 +36,7 @@ final class TableReplies {
 
   private static final Duration LONGEST_READ = Duration.ofMinutes(10);
 
-  private final SpaceLink link;
+  private final SpaceLink car;
   private final Semaphore largeTables = new Semaphore(MOST_LARGE_TABLES);
 
   /** Tables take turns on these, a piece at a time. Idle ones end, so they need no closing. */
@@ -49,13 +49,18 @@ final class TableReplies {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("large-table").factory());
 
-  TableReplies(SpaceLink link) {
-    this.link = link;
+  TableReplies(SpaceLink car) {
+    this.car = car;
     threads.allowCoreThreadTimeOut(true);
   }
 
-  /** Sends a table of so many trips, all at the one run that the call asks for. */
+  /** For the profile that the call's parameter names. */
   CompletableFuture<Response> send(HttpCall call, long trips, Searchers.Lookup<TableText> table) {
+    return car.profiles.on(call, link -> send(link, call, trips, table));
+  }
+
+  /** Sends a table of so many trips, all at the one run that the call asks for. */
+  CompletableFuture<Response> send(SpaceLink link, HttpCall call, long trips, Searchers.Lookup<TableText> table) {
     Function<MirrorView, TableText> begin =
         view -> table.answer(RoadIndex.of(view), view.version());
     return trips <= MOST_TRIPS_AT_ONCE

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.osm.Profile;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import blackboard.web.HttpCall;
@@ -47,6 +48,9 @@ final class Traffic {
   private final Writer.Saver saver;
   final LongAdder savedRows = new LongAdder();
 
+  /** Where a request's rows go. */
+  private record Target(SpaceLink link, double topSpeed, boolean mayAdd) {}
+
   Traffic(SpaceLink link) {
     this(link, AsyncSpace::write);
   }
@@ -57,11 +61,16 @@ final class Traffic {
   }
 
   CompletableFuture<Response> postWeights(HttpCall call) {
-    boolean add = call.flag("add");
+    return post(call, target -> saveWeights(call, target));
+  }
+
+  private CompletableFuture<Writer.Outcome> saveWeights(HttpCall call, Target target) {
+    boolean add = call.flag("add") && target.mayAdd;
     Writer.Translator whole =
-        translator(call, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
-    return post(
+        translator(call, target, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
+    return write(
         call,
+        target,
         new Writer.Translator() {
           @Override
           public TrafficBatch translate(RoadIndex index, IntPredicate wanted) {
@@ -76,8 +85,7 @@ final class Traffic {
                 : index.rows(wanted).draft(weights(new ByteArrayInputStream(call.body()), _ -> {}));
           }
         },
-        saver,
-        _ -> {});
+        saver);
   }
 
   private static List<TrafficRow> weights(InputStream body, Consumer<String> warnings) {
@@ -87,20 +95,27 @@ final class Traffic {
   }
 
   CompletableFuture<Response> postSpeeds(HttpCall call) {
-    var speeds = new Speeds(call);
-    return post(call, translator(call, speeds), speeds, speeds::noteSaved);
+    return post(
+        call,
+        target -> {
+          var speeds = new Speeds(call, target.link);
+          return write(call, target, translator(call, target, speeds), speeds)
+              .thenApply(speeds::noteSaved);
+        });
   }
 
   /** One request with speeds. */
   private final class Speeds implements Reader, Writer.Saver {
     private final HttpCall call;
+    private final SpaceLink to;
     private final boolean byWay;
     private final OptionalLong ttlSeconds;
     private final long observedMillis;
     private volatile long newestMillis;
 
-    Speeds(HttpCall call) {
+    Speeds(HttpCall call, SpaceLink to) {
       this.call = call;
+      this.to = to;
       TrafficCsv.refuseJoinedSpeeds(call.body());
       byWay = isByWay(call);
       ttlSeconds = call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS);
@@ -137,14 +152,15 @@ final class Traffic {
     @Override
     public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
       return isTimed()
-          ? link.timedWrites.saveSpeeds(call, space, tuples)
+          ? to.timedWrites.saveSpeeds(call, space, tuples)
           : saver.save(space, tuples);
     }
 
-    void noteSaved(Writer.Outcome outcome) {
+    Writer.Outcome noteSaved(Writer.Outcome outcome) {
       if (outcome.runs().length > outcome.rejections().size()) {
-        link.feedAge.note(newestMillis);
+        to.feedAge.note(newestMillis);
       }
+      return outcome;
     }
   }
 
@@ -170,11 +186,11 @@ final class Traffic {
     rows.add(row);
   }
 
-  private static Writer.Translator translator(HttpCall call, Reader reader) {
+  private static Writer.Translator translator(HttpCall call, Target target, Reader reader) {
     return (index, wanted) -> {
       var warnings = new ArrayList<String>();
       var body = new ByteArrayInputStream(call.body());
-      return reader.read(body, warnings::add, index, index.rows(wanted)).warnedOf(warnings);
+      return reader.read(body, warnings::add, index, index.rows(wanted).cappedAt(target.topSpeed)).warnedOf(warnings);
     };
   }
 
@@ -182,34 +198,58 @@ final class Traffic {
     return call.body().length >= LARGE_BODY_BYTES;
   }
 
+  /** An edge that is added for the car may not bear a truck, so the others get none. */
   private CompletableFuture<Response> post(
-      HttpCall call,
-      Writer.Translator translator,
-      Writer.Saver how,
-      Consumer<Writer.Outcome> onSaved) {
+      HttpCall call, Function<Target, CompletableFuture<Writer.Outcome>> save) {
+    String profile = call.query(Profiles.PARAMETER).orElse(Profile.CAR);
+    if (!Profiles.isCar(profile)) {
+      return link.profiles.named(call, profile, member -> postTo(member, call, save));
+    }
+    Function<Profiles.Member, CompletableFuture<Writer.Outcome>> passOn =
+        member -> save.apply(new Target(member.link(), member.row().topSpeed(), false));
     return link.admitChange(
         call,
         () ->
-            write(call, translator, SentAt.bound(call, how))
+            save.apply(new Target(link, 0, true))
                 // All writes pass the client's one thread, which so has no time for their replies.
-                .thenApplyAsync(
-                    outcome -> {
-                      onSaved.accept(outcome);
-                      return receipt(outcome);
-                    },
-                    call.executor()));
+                .thenComposeAsync(
+                    outcome -> SharedWrite.after(outcome, call, link.profiles, passOn),
+                    call.executor())
+                .thenCompose(saved ->
+                    call.isOnItsThread()
+                        ? receipt(saved).now()
+                        : CompletableFuture.supplyAsync(() -> receipt(saved), call.executor())));
   }
 
+  private CompletableFuture<Response> postTo(
+      Profiles.Member member,
+      HttpCall call,
+      Function<Target, CompletableFuture<Writer.Outcome>> save) {
+    if (member.row().isFed()) {
+      throw HttpError.badRequest(
+          "the profile %s shares the car's traffic, so leave out profile; to close a road for it alone, put an incident"
+              .formatted(member.row().name()));
+    }
+    return link.admitChange(
+        call,
+        () ->
+            save.apply(new Target(member.link(), member.row().topSpeed(), true))
+                .thenApplyAsync(outcome -> receipt(SharedWrite.alone(outcome)), call.executor()));
+  }
+
+  /** A topic's reader knows only the car's space, but each space keeps its own place. */
   private CompletableFuture<Writer.Outcome> write(
-      HttpCall call, Writer.Translator translator, Writer.Saver how) {
+      HttpCall call, Target target, Writer.Translator translator, Writer.Saver unbound) {
+    Writer.Saver how = SentAt.bound(call, unbound);
     Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer =
-        it -> link.write(call, isLarge(call), translator, it);
+        it -> target.link.write(call, isLarge(call), translator, it);
     return FeedPlace.of(call, link)
-        .map(place -> place.write(link.space(), how, writer))
+        .map(place -> place.write(target.link.space(), how, writer))
         .orElseGet(() -> writer.apply(how));
   }
 
-  private Response receipt(Writer.Outcome outcome) {
+  private Response receipt(SharedWrite saved) {
+    Writer.Outcome outcome = saved.outcome();
     long[] runs = outcome.runs();
     savedRows.add(runs.length - outcome.rejections().size());
     JsonBytes json = new JsonBytes(8 * runs.length + 32).raw("{\"runs\":[");
@@ -224,6 +264,10 @@ final class Traffic {
     if (!outcome.warnings().isEmpty()) {
       append(json.raw(",\"warnings\":"), outcome.warnings());
     }
+    if (!saved.profileRuns().isEmpty()) {
+      byte[] encoded = JsonMapper.shared().writeValueAsBytes(saved.profileRuns());
+      json.raw(",\"" + SharedWrite.RUNS_FIELD + "\":").raw(encoded, encoded.length);
+    }
     return Response.encodedJson(json.raw('}').take());
   }
 
@@ -237,6 +281,10 @@ final class Traffic {
   }
 
   CompletableFuture<Response> changes(HttpCall call) {
+    return link.profiles.on(call, own -> changes(call, own));
+  }
+
+  private static CompletableFuture<Response> changes(HttpCall call, SpaceLink link) {
     var start = call.number("start", 0, Long.MAX_VALUE);
     OptionalLong madeAt =
         start.isPresent() ? call.number("min_run", 0, Long.MAX_VALUE) : OptionalLong.empty();
@@ -251,7 +299,7 @@ final class Traffic {
           reply.put("rows", page.rows().stream().map(Traffic::columns).toList());
           // Later pages are at least as fresh as this one, without each waiting for a run.
           String rest =
-              "&stale=ok&min_run=" + view.version() + Cursors.parameter(cursors.mapOf(view));
+              "&stale=ok&min_run=" + view.version() + Cursors.parameter(cursors.mapOf(view)) + Profiles.parameterOf(call);
           page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next + rest));
           return Response.json(reply);
         });

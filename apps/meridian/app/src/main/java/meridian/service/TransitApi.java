@@ -112,9 +112,19 @@ final class TransitApi implements AutoCloseable {
     if (call.isGivenUp()) throw HttpError.unavailable("the client hung up");
     if (roads.trouble().isPresent()) return body.apply(Surroundings.withoutMap(live)).now();
     MirrorView latest = roads.mirror().latest();
-    var work = latest.hold(new CompletableFuture<Boolean>());
-    return latest
-        .compute(view -> body.apply(Surroundings.of(live, view, tiles)))
+    CompletableFuture<Optional<Profiles.Member>> foot = roads.profiles.foot(latest);
+    Function<Optional<Profiles.Member>, CompletableFuture<Response>> search =
+        found -> search(live, roads.mirror().latest(), found.map(it -> it.link().latest()), body);
+    return foot.isDone() ? foot.thenCompose(search) : foot.thenComposeAsync(search, searches);
+  }
+
+  /** A miss in either view starts the search again, on a thread where both may wait. */
+  private CompletableFuture<Response> search(
+      Live live, MirrorView map, Optional<MirrorView> paths, Function<Surroundings, Response> body) {
+    var work = map.hold(new CompletableFuture<Boolean>());
+    var _ = paths.map(view -> view.hold(work));
+    return map.compute(view ->
+            body.apply(Surroundings.of(live, view, paths.map(it -> it.waitingLike(view)), tiles)))
         .whenComplete((_, _) -> work.complete(true));
   }
 

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * the cluster gives it the first attempt's runs, or else runs that are too late.
  */
 final class Writer {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** How often a request waits for others' runs to learn whether there is room for it. */
   private static final int MOST_WAITS = 3;
@@ -79,8 +79,9 @@ final class Writer {
    * What became of the rows.
    *
    * @param runs for each, the first run that includes it, or -1 if it was rejected
+   * @param run the first that includes all of them
    */
-  record Outcome(long[] runs, List<Remark> rejections, List<Remark> warnings) {}
+  record Outcome(long[] runs, List<Remark> rejections, List<Remark> warnings, long run) {}
 
   /**
    * The rows as tuples for one map.
@@ -444,6 +445,6 @@ final class Writer {
     }
     rejections.sort(Comparator.comparingInt(Remark::row));
     List<Remark> inOrder = warnings.stream().sorted(Comparator.comparingInt(Remark::row)).toList();
-    return completedFuture(new Outcome(all, rejections, inOrder));
+    return completedFuture(new Outcome(all, rejections, inOrder, saved.version()));
   }
 }

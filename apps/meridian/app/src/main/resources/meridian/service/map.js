@@ -18,7 +18,7 @@ const NOTABLE_METRES = 30;
 const AREAS_REST_MS = 1000;
 const JUNCTION_SCALE = 300000;
 // The inputs that the address keeps.
-const CHOICES = ["reach", "by", "leave"];
+const CHOICES = ["reach", "profile", "by", "leave"];
 const DRIVE_METRES = 5000;
 // A journey that leaves now goes out of date by itself.
 const JOURNEY_LIFE_MS = 15000;
@@ -37,6 +37,8 @@ const state = {
   runSeenAt: 0,
   // The timetables have runs of their own.
   transitRun: 0,
+  // What the status says of each profile but the car. `run` is the chosen one's.
+  profiles: {},
   bounds: null,
   isMap: false,
   roads: [],
@@ -146,7 +148,20 @@ const draw = coalesced(async () => {
   }
 });
 
-const knownRun = () => `stale=ok&min_run=${Math.max(0, state.run)}`;
+const profile = () => element("profile").value;
+const forProfile = () => (profile() ? `&profile=${profile()}` : "");
+const leastRun = () => `stale=ok&min_run=${Math.max(0, state.run)}`;
+const knownRun = () => leastRun() + forProfile();
+
+// The choices that are loaded, and the one that is made even if it is not.
+function listProfiles(chosen = profile()) {
+  const names = [...new Set(["", ...Object.keys(state.profiles), chosen])];
+  const select = element("profile");
+  element("profiles").hidden = names.length === 1;
+  if (`${names}` === `${[...select.options].map((option) => option.value)}`) return;
+  select.replaceChildren(...names.map((name) => new Option(name || "car", name)));
+  select.value = chosen;
+}
 
 const ridesTransit = () => element("by").value !== "";
 
@@ -263,7 +278,7 @@ async function describeEnds(route, ends) {
 async function directions(ends) {
   try {
     const reply = await call(
-      `/route/v1/driving/${ends.join(";")}?steps=true&overview=false&${knownRun()}`,
+      `/route/v1/${profile() || "driving"}/${ends.join(";")}?steps=true&overview=false&${leastRun()}`,
     );
     return describeSteps(reply.routes[0].legs[0].steps);
   } catch (error) {
@@ -328,7 +343,7 @@ const loadAreas = coalesced(async () => {
   const began = performance.now();
   state.areasDue = Number.POSITIVE_INFINITY;
   const seconds = minutes.split(",").map((each) => each * 60);
-  const [stamp, by] = [transitStamp(), element("by").value];
+  const [stamp, by, chosen] = [transitStamp(), element("by").value, profile()];
   const terms = ridesTransit() ? `mode=transit&${riderTerms()}` : knownRun();
   const areas = await call(`/v1/isochrone?from=${start}&seconds=${seconds}&${terms}`)
     .catch((error) => {
@@ -339,7 +354,7 @@ const loadAreas = coalesced(async () => {
       state.areasDue = 2 * performance.now() - began + AREAS_REST_MS;
     });
   if (start !== state.ends[0] || minutes !== element("reach").value) return;
-  if (by !== element("by").value) return;
+  if (by !== element("by").value || chosen !== profile()) return;
   showAreas({ ...areas, stamp }, areas.refusal ? [] : minutes.split(","));
 });
 
@@ -387,6 +402,7 @@ function saveAddress() {
 
 function followQuery() {
   const query = new URLSearchParams(location.search);
+  listProfiles(encodeURIComponent(query.get("profile") ?? ""));
   for (const id of CHOICES) {
     element(id).value = query.get(id);
     if (element(id).selectedIndex < 0) element(id).value = "";
@@ -444,8 +460,14 @@ async function toggleRoad(x, y) {
   const done = opening ? "reopened" : "closed";
   message.textContent = `The road is not ${done} yet…`;
   try {
-    const run = await (opening ? reopen(edges) : close(edges, Number(element("ttl").value)));
-    state.run = Math.max(state.run, run);
+    // A road that is closed for one who drives is closed for all of them.
+    const chosen = profile();
+    const query = state.profiles[chosen]?.shares_traffic === false ? `?profile=${chosen}` : "";
+    const seconds = Number(element("ttl").value);
+    const reply = await (opening ? reopen(edges, query) : close(edges, seconds, query));
+    if (chosen === profile()) {
+      state.run = Math.max(state.run, reply.profile_runs?.[chosen] ?? reply.run);
+    }
   } catch (error) {
     const why = isSilence(error) ? "no answer came" : error.message;
     message.textContent = `The road ${mayPass(error) ? "may not have been" : "was not"} ${done}: ${why}.`;
@@ -512,7 +534,7 @@ function followAddress() {
 async function watchRuns() {
   if (state.bounds && !document.hidden && performance.now() - state.runSeenAt > QUIET_MS) {
     try {
-      await call(`/v1/roads?box=0,0,0,0&most=1&wait_ms=${STATUS_TIMEOUT_MS}`);
+      await call(`/v1/roads?box=0,0,0,0&most=1&wait_ms=${STATUS_TIMEOUT_MS}${forProfile()}`);
       noteFresh();
     } catch (error) {
       if (error.cause === 503) {
@@ -535,18 +557,22 @@ async function poll() {
     if (!("edges" in status)) throw new Error("This page needs a map, and none is loaded.");
     if (!status.bounds) throw new Error("This graph has no coordinates; load it with --coords.");
     element("problem").textContent = "";
-    element("status").textContent = `Run ${status.run}, ${status.edges.toLocaleString("en")} edges`;
+    state.profiles = status.profiles ?? {};
+    listProfiles();
+    const shown = profile() ? state.profiles[profile()] : status;
+    if (!shown) throw new Error(`The profile ${profile()} is not loaded.`);
+    element("status").textContent = `Run ${shown.run}, ${shown.edges.toLocaleString("en")} edges`;
     element("credit").hidden = !status.map;
     state.bounds = status.bounds;
     state.isMap = status.map;
     if (view.scale === 0) followAddress();
-    if (status.run > state.run) noteFresh();
-    state.run = status.run;
+    if (shown.run > state.run) noteFresh();
+    state.run = shown.run;
     element("transit").hidden = !status.transit && !ridesTransit();
     state.transitRun = status.transit?.run ?? 0;
     if (isOutdated(state.route)) loadRoute();
     const due = !document.hidden && performance.now() > state.roadsDue;
-    if (status.run !== state.roadsRun && due) loadRoads();
+    if (shown.run !== state.roadsRun && due) loadRoads();
     const rested = !document.hidden && performance.now() > state.areasDue;
     if (isOutdated(state.areas) && rested) loadAreas();
   } catch (error) {
@@ -607,6 +633,13 @@ element("transit").addEventListener("change", () => {
   if (state.ends.length > 0) chooseEnds([...state.ends]);
   saveAddress();
   changeAreas();
+});
+element("profile").addEventListener("change", () => {
+  Object.assign(state, { run: -1, roadsRun: -1, stillClosed: null });
+  if (state.ends.length > 0) chooseEnds([...state.ends]);
+  saveAddress();
+  changeAreas();
+  loadRoads();
 });
 element("zoom-in").addEventListener("click", () => zoom(2));
 element("zoom-out").addEventListener("click", () => zoom(0.5));

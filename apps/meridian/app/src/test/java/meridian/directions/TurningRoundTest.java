@@ -3,6 +3,7 @@ package meridian.directions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import meridian.osm.ProfileFile;
 import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -165,6 +166,7 @@ class TurningRoundTest {
         HeapMaps.of(
             OpenStreetMap.store(
                 map.write(folder),
+ ProfileFile.car().profile(),
                 StoredParts.BLOCK_SIZE,
                 FormatLevel.FLOOR,
                 new Columns(folder),

@@ -208,7 +208,7 @@ class GatedSwitchTest {
         rows(1).stream().flatMapToLong(row -> LongStream.of(row.from(), row.to())).toArray();
     release(
         atNotice(() -> {
-          space.write(fresh().rows(_ -> true).incident(1, "flood", ends, 0).tuples());
+          space.write(fresh().rows(_ -> true).incident(1, "flood", ends, 0, _ -> false).tuples());
           assertThat(held()).isPositive();
         }));
     assertThat(traffic(fresh())).containsAll(rows(TrafficRow.CLOSED));

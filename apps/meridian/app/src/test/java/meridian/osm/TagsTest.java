@@ -10,14 +10,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TagsTest {
+  private static final Profile CAR = ProfileFile.car().profile();
+
   private static Map<String, String> tags(String text) {
     return Arrays.stream(text.split(",", -1))
         .map(tag -> tag.split("=", 2))
         .collect(toMap(tag -> tag[0], tag -> tag[1], (_, later) -> later));
   }
 
-  private static CarProfile way(String tags) {
-    return CarProfile.of(tags("highway=primary," + tags)).orElseThrow();
+  private static WayUse way(String tags) {
+    return WayUse.of(tags("highway=primary," + tags), CAR).orElseThrow();
   }
 
   @ParameterizedTest
@@ -169,12 +171,12 @@ class TagsTest {
           highway=traffic_signals > OPEN
           """)
   void aNodeIsPassedAsItsTagsSay(String tags, Access access) {
-    assertThat(Barriers.judge(tags(tags)).access()).isEqualTo(access);
+    assertThat(Barriers.judge(tags(tags), CAR).access()).isEqualTo(access);
   }
 
   @ParameterizedTest
   @CsvSource({"'10,000 lbs', OPEN", "'3,500 kg', OPEN", "'1,500 kg', CLOSED", "'1,500', CLOSED"})
   void aCommaInPoundsOrKilogramsSetsOffThousands(String limit, Access access) {
-    assertThat(SizeLimits.judge(Map.of("maxweight", limit), "forward").access()).isEqualTo(access);
+    assertThat(SizeLimits.judge(Map.of("maxweight", limit), CAR, "forward").access()).isEqualTo(access);
   }
 }

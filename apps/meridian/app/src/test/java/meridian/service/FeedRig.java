@@ -2,6 +2,17 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.graph.HeapMaps;
+import meridian.graph.Graph;
+import meridian.graph.Columns;
+import meridian.graph.StoredParts;
+import meridian.graph.StoredMap;
+import meridian.osm.OpenStreetMap;
+import meridian.osm.ProfileFile;
+import meridian.osm.Profile;
+import meridian.index.load.ProfileList;
+import blackboard.wire.FormatLevel;
+import java.nio.file.Path;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
@@ -37,6 +48,22 @@ final class FeedRig implements AutoCloseable {
   Loader loader(int partitions, Consumer<String> progress) {
     var loader = new Loader(node.client(), SPACE, Deployment.withPartitions(partitions), progress);
     return blueprint.map(loader::layingOut).orElse(loader);
+  }
+
+  /** Loads a profile beside the car, or releases its map. */
+  void load(ProfileFile file, Path map, Consumer<String> progress) {
+    Profile profile = file.profile();
+    var list = new ProfileList(node.client(), SPACE, progress);
+    var entry =
+        new ProfileList.Entry(profile.name(), file.text(), profile.drives(), profile.topSpeed());
+    StoredMap stored =
+        OpenStreetMap.store(
+            map, profile, StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, _ -> {}, _ -> {});
+    Graph graph = HeapMaps.of(stored);
+    list.begin(entry);
+    new Loader(node.client(), list.spaceOf(profile.name()), Deployment.withPartitions(2), progress)
+        .load(graph, List.of(), true);
+    list.finish(entry, graph.edgeCount());
   }
 
   Space space() {

@@ -4,6 +4,7 @@ import static meridian.service.TransitClient.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import meridian.osm.ProfileFile;
 import blackboard.client.Deployment;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
@@ -64,7 +65,13 @@ class StreetJourneysTest {
             .node(90_000, 26, 0, "")
             .node(90_010, 26, 10, "")
             .way(5000, "highway=residential", GridTown.node(24, 10), 90_010, 90_000)
-            .way(5001, "highway=motorway,oneway=no", GridTown.node(24, 0), 90_000);
+            .way(5001, "highway=motorway,oneway=no", GridTown.node(24, 0), 90_000)
+            .node(90_001, 26, 1, "")
+            .node(90_002, 25, 0.5, "barrier=gate,locked=yes")
+            .way(5002, "highway=footway,bridge=yes", GridTown.node(24, 3), 90_003, 90_001, 90_000)
+            .node(90_003, 26, 3, "")
+            .way(5003, "highway=footway,access=private", GridTown.node(24, 1), 90_001)
+            .way(5004, "highway=footway", GridTown.node(24, 1), 90_002, 90_000);
     rig.loader(2, _ -> {}).load(map.read(folder), List.of(), false);
     client = new TransitClient(rig.serve(_ -> {}).url());
   }
@@ -123,6 +130,18 @@ class StreetJourneysTest {
     }
     JsonNode overTheRiver = journeys("from=0.024,0.001&to_stop=B&access_m=2500&max_changes=0");
     assertThat(seconds(overTheRiver.get(0))).isCloseTo(21 * BLOCK_METRES / 1.2, within(3.0));
+  }
+
+  @Test
+  void walksTakeTheFootbridgeOnceTheFootProfileIsLoadedButNoPrivatePathOrLockedGate()
+      throws Exception {
+    loadMap();
+    rig.load(ProfileFile.named("foot"), folder.resolve("map.osm"), _ -> {});
+    rig.ok("GET /v1/route?from=1&to=2&profile=foot", "");
+    JsonNode overTheRiver = journeys("from=0.023,0.001&to_stop=B&access_m=2500&max_changes=0");
+    assertThat(seconds(overTheRiver.get(0))).isCloseTo(8 * BLOCK_METRES / 1.2, within(3.0));
+    JsonNode legs = journeys("from=0.024,0.005&to_stop=D&drive_m=1000&access_m=100").at("/0/legs");
+    assertThat(legs.findValuesAsString("mode")).containsExactly("drive", "ride");
   }
 
   @Test

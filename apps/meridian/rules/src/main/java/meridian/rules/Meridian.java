@@ -263,6 +263,7 @@ public final class Meridian extends MeridianProgram {
     rules.table(LacksTurnarounds.class, numbers, _ -> Catalog.KEY, LacksTurnarounds::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
+    rules.table(ProfileRow.class, numbers, _ -> Catalog.KEY, ProfileRow::id);
     // The rules of 0.6.0 would not see the stranded writes that these have parked.
     rules.dataVersion(3);
     return new Parts(releasing.building, mail, new FeedRules(rules, placing.maps(), catalogs));

@@ -35,7 +35,7 @@ public final class CarryOver {
   private final Side from;
   private final Side to;
 
-  private record Side(Space space, Mirror mirror, Catalog map) {
+  record Side(Space space, Mirror mirror, Catalog map) {
     static Side of(Space space, Mirror mirror) {
       if (space.count(Match.of(Catalog.class)) == 0) {
         throw new BadInputException("the space " + space.spec().name() + " holds no graph");
@@ -55,6 +55,29 @@ public final class CarryOver {
         throw new BadInputException(
             "a map was released in %s meanwhile; run this again".formatted(space.spec().name()));
       }
+    }
+
+    long[] cells() {
+      return space
+          .scan(Match.of(Places.class))
+          .mapToLong(Places::cell)
+          .filter(map::has)
+          .sorted()
+          .toArray();
+    }
+
+    /** What gives this space another's incident. */
+    IncidentReport report(Incident incident) {
+      IncidentReport made = new IncidentBlocks(mirror, map).of(incident.id(), incident.ends());
+      var same =
+          new Incident(
+              incident.id(),
+              incident.name(),
+              incident.ends(),
+              incident.endMillis(),
+              made.incident().cells(),
+              0);
+      return new IncidentReport(made.map(), same, made.blocks());
     }
 
     List<?> graph() {
@@ -88,22 +111,22 @@ public final class CarryOver {
     }
     copyEdges(progress);
     progress.accept("copying incidents, origins and feeds' progress");
-    from.space.scan(Match.of(Incident.class)).forEach(this::copy);
+    from.space.scan(Match.of(Incident.class)).forEach(it -> to.space.write(to.report(it)));
     for (Origin origin : Standings.origins(from.space)) {
       Record same = Release.readLatest(to.mirror, view -> RoadIndex.of(view).define(origin));
       to.space.write(same);
     }
-    to.space.write(
-        from.space.scan(Match.of(FeedEnd.class)).map(it -> raise(it.feed(), it.offset())).toList());
-    if (MeridianSpace.has(from.space, FeedMark.class)) {
-      to.space.write(
-          from.space
-              .scan(Match.of(FeedMark.class))
-              .map(it -> raise(it.feed(), it.offset()))
-              .toList());
-    }
+    copyMarks(from.space, to.space);
     from.requireSound();
     to.requireSound();
+  }
+
+  static void copyMarks(Space from, Space to) {
+    to.write(from.scan(Match.of(FeedEnd.class)).map(it -> raise(it.feed(), it.offset())).toList());
+    if (MeridianSpace.has(from, FeedMark.class)) {
+      to.write(
+          from.scan(Match.of(FeedMark.class)).map(it -> raise(it.feed(), it.offset())).toList());
+    }
   }
 
   private static Record raise(long feed, long offset) {
@@ -111,13 +134,7 @@ public final class CarryOver {
   }
 
   private void copyEdges(Consumer<String> progress) {
-    long[] cells =
-        from.space
-            .scan(Match.of(Places.class))
-            .mapToLong(Places::cell)
-            .filter(from.map::has)
-            .sorted()
-            .toArray();
+    long[] cells = from.cells();
     var pace = new Pace(progress, "copying the cells' traffic", cells.length);
     for (int first = 0; first < cells.length; first += CELLS_AT_ONCE) {
       long[] some = Arrays.copyOfRange(cells, first, Math.min(cells.length, first + CELLS_AT_ONCE));
@@ -128,18 +145,5 @@ public final class CarryOver {
       to.space.write(MeridianSpace.throughDoors(to.space.spec(), to.map.map(), changes));
       pace.advance(some.length);
     }
-  }
-
-  private void copy(Incident incident) {
-    IncidentReport made = new IncidentBlocks(to.mirror, to.map).of(incident.id(), incident.ends());
-    var same =
-        new Incident(
-            incident.id(),
-            incident.name(),
-            incident.ends(),
-            incident.endMillis(),
-            made.incident().cells(),
-            0);
-    to.space.write(new IncidentReport(made.map(), same, made.blocks()));
   }
 }

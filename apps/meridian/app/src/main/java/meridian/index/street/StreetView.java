@@ -95,6 +95,11 @@ public final class StreetView {
             && !Copy.has(tables.label(head), Copy.NO_WAY_OUT);
   }
 
+  /** Whether a vertex is at a node that can be reached, but not passed. */
+  public boolean isBarrier(long vertex) {
+    return Copy.has(tables.label(vertex), Copy.BARRIER);
+  }
+
   /** The street that a point lies on. At a junction, that is the first which has a name. */
   public Street at(Snap point) {
     Junction junction = junction(point.from());

@@ -57,6 +57,14 @@ public record EdgeCopies(List<Row> weights, List<Row> stops, List<Row> closures)
     }
   }
 
+  /** The live weights and the stops, as a feed of speeds would give them. */
+  public List<Row> speeds() {
+    return Stream.concat(
+            weights.stream().filter(row -> row.weight >= 0),
+            stops.stream().map(row -> new Row(row.from, row.to, TrafficRow.CLOSED, row.stamp)))
+        .toList();
+  }
+
   /** They must be applied in this order. */
   public List<Record> changesFor(RoadIndex index) {
     return Stream.of(
@@ -67,7 +75,8 @@ public record EdgeCopies(List<Row> weights, List<Row> stops, List<Row> closures)
         .toList();
   }
 
-  private static List<Record> changes(List<Row> rows, boolean feed, RoadIndex index) {
+  /** {@code feed} says that the rows are speeds. The index must know their vertices. */
+  public static List<Record> changes(List<Row> rows, boolean feed, RoadIndex index) {
     var sorter = new TrafficBatch.Sorter(rows.size(), feed);
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);

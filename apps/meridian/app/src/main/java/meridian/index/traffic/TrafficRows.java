@@ -1,5 +1,6 @@
 package meridian.index.traffic;
 
+import java.util.BitSet;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
@@ -42,17 +43,51 @@ public final class TrafficRows {
   private final Nodes nodes;
   private final IntPredicate wanted;
 
+  /** In km/h, or 0. */
+  private final double topSpeed;
+
   /** Rows that are not {@code wanted} are left out without a remark. */
   public TrafficRows(Nodes nodes, IntPredicate wanted) {
+    this(nodes, wanted, 0);
+  }
+
+  private TrafficRows(Nodes nodes, IntPredicate wanted, double topSpeed) {
+    this.topSpeed = topSpeed;
     this.tables = nodes.tables();
     this.nodes = nodes;
     this.wanted = wanted;
   }
 
+  /** The same for a profile that no row makes faster than so many km/h; 0 sets no bound. */
+  public TrafficRows cappedAt(double speed) {
+    return speed == topSpeed ? this : new TrafficRows(nodes, wanted, speed);
+  }
+
+  private int capped(int weight, Verdict verdict) {
+    return topSpeed == 0 || weight < 0
+        ? weight
+        : Math.max(weight, Earth.millis(verdict.metres(), topSpeed));
+  }
+
+  /** Those of another profile's rows whose segments this map has, as they apply here. */
+  public List<EdgeCopies.Row> fitted(List<EdgeCopies.Row> rows) {
+    var verdicts = new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), true);
+    List<EdgeCopies.Row> fitted = new ArrayList<>();
+    for (int i = 0; i < rows.size(); i++) {
+      EdgeCopies.Row row = rows.get(i);
+      Verdict verdict = verdicts.of(i);
+      if (verdict != null && verdict.loaded()) {
+        fitted.add(
+            new EdgeCopies.Row(row.from(), row.to(), capped(row.weight(), verdict), row.stamp()));
+      }
+    }
+    return fitted;
+  }
+
   /** Unless {@code add} is set, a map rejects the rows that name none of its segments. */
   public TrafficBatch weights(List<TrafficRow> rows, boolean add) {
     var sorter = new TrafficBatch.Sorter(rows.size(), false);
-    var verdicts = new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), false);
+    var verdicts = new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), topSpeed > 0);
     Set<Ends> newEdges = new HashSet<>();
     for (int i = 0; i < rows.size(); i++) {
       if (!wanted.test(i)) {
@@ -66,7 +101,7 @@ public final class TrafficRows {
       }
       Segment segment = verdict.segment();
       if (verdict.loaded()) {
-        sorter.add(i, segment, row.weight());
+        sorter.add(i, segment, capped(row.weight(), verdict));
       } else if (nodes.isMap() && !add) {
         sorter.reject(i, unknownSegment(row.from(), row.to()) + "; add=true allows such rows");
       } else if (mayOpenZone(row, segment)) {
@@ -186,13 +221,13 @@ public final class TrafficRows {
     return sorter.finish(TrafficBatch.NO_ENDS);
   }
 
-  private static void add(
+  private void add(
       TrafficBatch.Sorter sorter, int row, Verdict verdict, Speed speed, Stamp stamp) {
     double rate = speed.kilometresPerHour();
     sorter.add(
         row,
         verdict.segment(),
-        rate == 0 ? TrafficRow.CLOSED : Earth.millis(verdict.metres(), rate),
+        rate == 0 ? TrafficRow.CLOSED : capped(Earth.millis(verdict.metres(), rate), verdict),
         speed.observedMillis() == 0 ? stamp : new Stamp(stamp.endSecond(), speed.observedMillis()));
   }
 
@@ -240,8 +275,9 @@ public final class TrafficRows {
    * unknown.
    *
    * @param ends the two ids of each of its edges
+   * @param excused the edges, by their places, that may be unknown since another profile has them
    */
-  public TrafficBatch incident(long id, String name, long[] ends, long endMillis) {
+  public TrafficBatch incident(long id, String name, long[] ends, long endMillis, IntPredicate excused) {
     @Nullable Verdict[] verdicts =
         judge(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false);
     List<String> warnings = new ArrayList<>();
@@ -249,6 +285,9 @@ public final class TrafficRows {
       long from = ends[2 * i];
       long to = ends[2 * i + 1];
       Verdict verdict = verdicts[i];
+      if (excused.test(i)) {
+        continue;
+      }
       if (verdict == null) {
         throw new BadInputException("edge " + (i + 1) + ": " + unknownVertex(from, to));
       }
@@ -263,6 +302,17 @@ public final class TrafficRows {
     }
     IncidentReport report = report(id, name, ends, endMillis, verdicts);
     return TrafficBatch.ofTuples(1, wanted, _ -> report).warnedOf(warnings);
+  }
+
+  /** The places of the edges, each given as two ids, that were loaded. */
+  public BitSet loadedAmong(long[] ends) {
+    var verdicts = new Verdicts(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false);
+    var loaded = new BitSet();
+    for (int i = 0; i < ends.length / 2; i++) {
+      Verdict verdict = verdicts.of(i);
+      loaded.set(i, verdict != null && verdict.loaded());
+    }
+    return loaded;
   }
 
   /**

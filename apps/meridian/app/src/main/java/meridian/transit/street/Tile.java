@@ -33,7 +33,7 @@ final class Tile {
         (tail, head, from, to) -> {
           Junction junction = streets.junctionAt(tail);
           Street street = junction.street(junction.armAlong(to.id()));
-          if (isWalkable(street) && join(from, to)) {
+          if (isWalkable(street) && !isBarred(street, streets, tail, head) && join(from, to)) {
             join(to, from);
             if (isOpen.admits(tail, head, from, to)) {
               kerbs.add(new Kerb(from.id() < to.id() ? from : to, from.id() < to.id() ? to : from));
@@ -44,6 +44,12 @@ final class Tile {
 
   private static boolean isWalkable(Street street) {
     return street.kind() != Street.Kind.MOTORWAY && !street.is(Street.FERRY);
+  }
+
+  /** What stops a car need not stop a walker, so only a map for walkers is believed in this. */
+  private static boolean isBarred(Street street, StreetView streets, long tail, long head) {
+    return street.is(Street.WALKED)
+        && (street.is(Street.DESTINATION_ONLY) || streets.isBarrier(tail) || streets.isBarrier(head));
   }
 
   private boolean join(Located from, Located to) {

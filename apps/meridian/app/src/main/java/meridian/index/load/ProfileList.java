@@ -1,0 +1,182 @@
+package meridian.index.load;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
+import blackboard.wire.Digests;
+import blackboard.wire.access.Need;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import meridian.graph.BadInputException;
+import meridian.index.MeridianSpace;
+import meridian.index.Nodes;
+import meridian.index.release.SharedTraffic;
+import meridian.rules.Catalog;
+import meridian.rules.ProfileRow;
+import meridian.rules.Steer;
+
+/**
+ * A loader's view of the profiles that go with a car's space. It takes a new one through its steps:
+ * listed, built, fed, given the earlier traffic, and served (journal/profiles.md).
+ */
+public final class ProfileList {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /**
+   * A profile, as far as the cluster knows it.
+   *
+   * @param text its file, or empty if it is one that is shipped
+   */
+  public record Entry(String name, String text, boolean drives, double topSpeed) {
+    private ProfileRow row(long edgeCount) {
+      byte[] hash = Digests.sha256().digest(name.getBytes(StandardCharsets.UTF_8));
+      long id = ByteBuffer.wrap(hash).getLong() >>> 2;
+      return new ProfileRow(id, name, text, edgeCount, topSpeed, ProfileRow.NEVER, "", false);
+    }
+  }
+
+  private final Blackboard cluster;
+  private final String carSpace;
+  private final Consumer<String> progress;
+
+  public ProfileList(Blackboard cluster, String carSpace, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.carSpace = carSpace;
+    this.progress = progress;
+  }
+
+  /** The car's map, if one is loaded. */
+  public Optional<Catalog> carMap() {
+    return open(carSpace).flatMap(ProfileList::mapIn);
+  }
+
+  private static Optional<Catalog> mapIn(Space space) {
+    return space.read(Match.of(Catalog.class).at(Catalog.KEY));
+  }
+
+  private Optional<Space> open(String name) {
+    return cluster.find(name).map(spec -> MeridianSpace.open(cluster, spec).within(PATIENCE));
+  }
+
+  private Space require(String name) {
+    return open(name).orElseThrow(() -> new BadInputException("the space " + name + " was dropped"));
+  }
+
+  private List<ProfileRow> rows() {
+    return open(carSpace)
+        .filter(space -> MeridianSpace.has(space, ProfileRow.class))
+        .map(space -> space.readAll(Match.of(ProfileRow.class).at(Catalog.KEY)))
+        .orElse(List.of());
+  }
+
+  /** It is listed even if its space has been dropped. */
+  public Optional<ProfileRow> find(String name) {
+    return rows().stream().filter(row -> row.name().equals(name)).findAny();
+  }
+
+  /** Those that have spaces of their own, and are served. */
+  public List<ProfileRow> served() {
+    return rows().stream()
+        .filter(row -> row.served() && cluster.find(spaceOf(row.name())).isPresent())
+        .toList();
+  }
+
+  public String spaceOf(String profile) {
+    return MeridianSpace.ofProfile(carSpace, profile);
+  }
+
+  /** Refuses what {@link #begin} would, before anything has changed. */
+  public void check(String name, boolean replace) {
+    cluster.requireRole(Need.ADMIN, carSpace);
+    cluster.requireRole(Need.ADMIN, spaceOf(name));
+    MeridianSpace.requireFinalized(cluster, "a profile");
+    if (cluster.find(spaceOf(name)).isPresent() && find(name).isEmpty()) {
+      throw new BadInputException(
+          "the profile %s needs the space %s, which exists and is no profile of %s; drop it, or give the profile another name"
+              .formatted(name, spaceOf(name), carSpace));
+    }
+    if (!replace && isServed(name)) {
+      throw new BadInputException(
+          "the profile " + name + " is loaded already; add --replace to switch it to this map");
+    }
+  }
+
+  private boolean isServed(String name) {
+    return served().stream().anyMatch(row -> row.name().equals(name));
+  }
+
+  /** Comes before the profile's map is loaded. The car's must be. */
+  public void begin(Entry entry) {
+    if (carMap().filter(Nodes::isMap).isEmpty()) {
+      throw new BadInputException(
+          "a profile goes with an OpenStreetMap map, and the space %s holds another graph; choose another with --space"
+              .formatted(carSpace));
+    }
+    if (isServed(entry.name())) {
+      return;
+    }
+    listing().write(entry.row(0));
+    // A loader that stopped while it copied the traffic may have left some that is out of date.
+    open(spaceOf(entry.name()))
+        .filter(space -> mapIn(space).isPresent())
+        .ifPresent(space -> {
+          progress.accept("dropping an unfinished load");
+          cluster.dropIfUnchanged(space.spec());
+        });
+  }
+
+  /** Comes after it, and returns when services answer for the profile. */
+  public void finish(Entry entry, long edgeCount) {
+    Space car = listing();
+    ProfileRow row = entry.row(edgeCount);
+    if (entry.drives()) {
+      Optional<ProfileRow> fed = find(entry.name()).filter(it -> it.served() && it.isFed());
+      if (fed.isPresent()) {
+        row = row.fedAfter(fed.get().fedAfter(), fed.get().fedIn()).asServed();
+        car.write(row);
+      } else {
+        row = announce(car, row);
+      }
+      SharedTraffic.copy(
+          car, require(spaceOf(entry.name())), entry.topSpeed(), fed.isEmpty(), progress);
+    }
+    car.write(row.asServed());
+    car.freshVersion();
+  }
+
+  /** Returns once every write that services do not pass on is in a finished run. */
+  private ProfileRow announce(Space car, ProfileRow row) {
+    progress.accept("joining the traffic feed");
+    String name = MeridianSpace.lastingName(cluster, car.spec());
+    for (long lead = ProfileRow.NOTICE_RUNS + 8; ; lead *= 2) {
+      long after = car.write(Steer.NOTHING).version() + lead;
+      ProfileRow fed = row.fedAfter(after, name);
+      if (car.write(fed).version() + ProfileRow.NOTICE_RUNS <= after) {
+        while (car.freshVersion().version() < after) {
+          car.write(Steer.NOTHING);
+        }
+        return fed;
+      }
+    }
+  }
+
+  /** Notes the car's own file, for the next release of its map. */
+  public void noteCar(Entry car) {
+    if (!car.text().isEmpty() || find(car.name()).isPresent()) {
+      listing().write(car.row(0));
+    }
+  }
+
+  private Space listing() {
+    SpaceInfo spec = require(carSpace).spec();
+    if (MeridianSpace.lacksTypes(spec)) {
+      MeridianSpace.deploy(cluster, spec, MeridianSpace::blueprint);
+    }
+    return require(carSpace);
+  }
+}

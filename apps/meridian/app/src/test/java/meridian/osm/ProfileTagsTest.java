@@ -1,0 +1,183 @@
+package meridian.osm;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import meridian.graph.BadInputException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each row gives its results for the car, the truck, the bike and the walker, in that order. */
+class ProfileTagsTest {
+  private static final List<Profile> SHIPPED =
+      ProfileFile.SHIPPED.stream().map(name -> ProfileFile.named(name).profile()).toList();
+
+  private static Map<String, String> tags(String text) {
+    return Arrays.stream(text.split(",", -1))
+        .map(tag -> tag.split("=", 2))
+        .collect(toMap(tag -> tag[0], tag -> tag[1], (_, later) -> later));
+  }
+
+  private static String forEach(Function<Profile, Object> result) {
+    return SHIPPED.stream().map(result).map(String::valueOf).collect(Collectors.joining(" "));
+  }
+
+  private static char letter(Verdict verdict) {
+    return verdict.access().name().charAt(0);
+  }
+
+  /** Forward and backward are Open, Local, Private or Closed. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          maxheight=3.9 > OO CC OO OO
+          maxheight=4 > OO OO OO OO
+          maxheight=below_default > OO CC OO OO
+          maxweight:forward=7.5 > OO CO OO OO
+          maxweightrating:hgv=3.5 > OO CC OO OO
+          maxweight=7.5,maxweight:hgv=none > OO OO OO OO
+          maxaxleload=10 > OO CC OO OO
+          maxlength=12 > OO CC OO OO
+          width=2.4 > OO CC OO OO
+          hgv=no > OO CC OO OO
+          hgv=destination > OO LL OO OO
+          goods=no > OO CC OO OO
+          motorcar=no > CC CC OO OO
+          motorcar=no,hgv=designated > CC OO OO OO
+          motor_vehicle=no,motorcar=yes > OO CC OO OO
+          vehicle=no > CC CC CC OO
+          access=no,foot=yes > CC CC CC OO
+          bicycle=use_sidepath > OO OO CC OO
+          motorroad=yes > OO OO CC CC
+          highway=motorway > OC OC CC CC
+          highway=footway > CC CC OO OO
+          highway=steps,bicycle=no > CC CC CC OO
+          highway=pedestrian,area=yes > CC CC OO OO
+          highway=path,sac_scale=alpine_hiking > CC CC CC CC
+          highway=service,service=parking_aisle > LL LL OO OO
+          oneway=yes > OC OC OC OO
+          oneway=yes,oneway:bicycle=no > OC OC OO OO
+          oneway=yes,cycleway:left=opposite_lane > OC OC OO OO
+          oneway:hgv=yes,oneway:foot=-1 > OO OC OO CO
+          junction=roundabout > OC OC OC OO
+          route=ferry,foot=yes > CC CC OO OO
+          route=ferry,foot=yes,motorcar=yes > OO OO OO OO
+          route=shuttle_train > OO OO CC CC
+          """)
+  void ways(String tags, String wanted) {
+    assertThat(
+            forEach(profile -> {
+              WayUse use = WayUse.of(tags("highway=primary," + tags), profile).orElseThrow();
+              return "" + letter(use.forward().verdict()) + letter(use.backward().verdict());
+            }))
+        .isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          highway=motorway,maxspeed=130 > 111 90 0 0
+          highway=primary,maxspeed=100,maxspeed:hgv=60 > 75 51 15 5
+          highway=footway > 0 0 4 5
+          highway=footway,bicycle=yes > 0 0 12 5
+          highway=cycleway,bicycle=dismount > 0 0 4 5
+          highway=residential,surface=gravel > 20 14 12 5
+          """)
+  void speeds(String tags, String wanted) {
+    assertThat(
+            forEach(profile ->
+                Math.round(
+                    WayUse.of(tags(tags), profile).orElseThrow().forward().kilometresPerHour())))
+        .isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          barrier=bollard > C C O O
+          barrier=stile > C C C O
+          barrier=wall > C C C C
+          barrier=height_restrictor > O C O O
+          barrier=height_restrictor,access=yes > O C O O
+          barrier=height_restrictor,maxheight=4.2 > O O O O
+          barrier=gate,maxwidth=2.3 > O C O O
+          barrier=gate,locked=yes,foot=yes > C C C O
+          maxheight=3.5 > O C O O
+          """)
+  void nodes(String tags, String wanted) {
+    assertThat(forEach(profile -> letter(Barriers.judge(tags(tags), profile)))).isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          restriction=no_left_turn > true true true false
+          restriction=no_left_turn,except=bicycle;hgv > true false false false
+          restriction=no_left_turn,except=motorcar > false true true false
+          restriction:hgv=no_left_turn > false true false false
+          type=restriction:hgv,restriction=no_left_turn > false true false false
+          """)
+  void turnRestrictions(String tags, String wanted) {
+    var head = new Elements.Head(1, 1, false, tags("type=restriction," + tags));
+    assertThat(forEach(it -> Restriction.of(head, List.of(), it, new Report()).isPresent()))
+        .isEqualTo(wanted);
+  }
+
+  @Test
+  void aFileChangesOnlyWhatItNames() {
+    Profile van =
+        ProfileFile.parse(
+                """
+                {"name": "van", "like": "truck", "top_speed": null,
+                 "size": {"weight": 3.5}, "speeds": {"motorway": null, "track": 12}}""",
+                "van.json")
+            .profile();
+    assertThat(van.size()).isEqualTo(new Profile.Size(2.55, 4, 16.5, 3.5, 3.5, 3.5));
+    assertThat(van.topSpeed()).isZero();
+    assertThat(van.speeds()).doesNotContainKey("motorway").containsKeys("track", "trunk");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [] > is a JSON object
+          {"name":"a", > this is not JSON
+          {"like":"truck"} > give the profile a name
+          {"name":"A b","like":"truck"} > small letters
+          {"name":"transit","like":"truck"} > is taken
+          {"name":"a","like":"boat"} > like must be one of
+          {"name":"a","like":"truck","height":3} > has no field 'height'
+          {"name":"a","like":"truck","size":{"hieght":3}} > has no field 'hieght'
+          {"name":"a","like":"truck","size":{"height":"3 m"}} > must be a number
+          {"name":"a","like":"truck","size":3} > must be a JSON object
+          {"name":"a","like":"truck","speeds":{"primary":0}} > from 1 to 500
+          {"name":"a","like":"truck","access":["bus"]} > which access lacks
+          {"name":"a","like":"truck","impassable":["mud"]} > a list of tags
+          {"name":"car","like":"bike"} > must be driving
+          {"name":"a"} > travel must be
+          """)
+  void aBadFileIsToldWhatIsWrong(String text, String wanted) {
+    assertThatThrownBy(() -> ProfileFile.parse(text, "my.json"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith("my.json")
+        .hasMessageContaining(wanted);
+  }
+}

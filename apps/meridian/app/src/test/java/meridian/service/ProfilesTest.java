@@ -1,0 +1,224 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.node.Embedded;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import meridian.osm.GridTown;
+import meridian.osm.MapText;
+import meridian.osm.ProfileFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Several profiles behind one service, and the feed that those who drive share. */
+@Timeout(300)
+class ProfilesTest {
+  private static final ProfileFile TRUCK = ProfileFile.named("truck");
+  private static final ProfileFile VAN =
+      ProfileFile.parse("{\"name\":\"van\",\"like\":\"car\"}", "van.json");
+  private static final String KEY = "Idempotency-Key";
+
+  @TempDir Path folder;
+  private final FeedRig rig = new FeedRig(Embedded.start());
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  /** From 1 to 3 lead a low bridge at 2, a longer road by 4, a trucks' road by 5, and a path. */
+  private static MapText town(String bridge) {
+    return new MapText()
+        .node(1, 0, 0, "")
+        .node(2, 5, 1, "")
+        .node(3, 10, 0, "")
+        .node(4, 5, 4, "")
+        .node(5, 5, -8, "")
+        .node(6, 5, 0, "")
+        .way(1, "highway=primary," + bridge, 1, 2, 3)
+        .way(2, "highway=primary", 1, 4, 3)
+        .way(3, "highway=primary,access=no,hgv=yes", 1, 5, 3)
+        .way(4, "highway=path", 1, 6, 3);
+  }
+
+  private Path start(MapText map) throws Exception {
+    rig.loader(2, _ -> {}).load(map.read(folder), List.of(), false);
+    rig.serve(_ -> {});
+    return map.write(folder);
+  }
+
+  private JsonNode route(String profile, int from, int to) {
+    return rig.ok("GET /v1/route?path=true&from=%d&to=%d&profile=%s".formatted(from, to, profile), "");
+  }
+
+  private long via(String profile) {
+    return route(profile, 1, 3).at("/path/1").asLong(0);
+  }
+
+  @Test
+  void eachProfileHasItsOwnRoadsInEveryKindOfLookup() throws Exception {
+    Path map = start(town("maxheight=3"));
+    assertThat(rig.send("GET /v1/route?from=1&to=3&profile=truck", "").statusCode()).isEqualTo(404);
+    assertThat(rig.send("GET /route/v1/truck/0,0;0.01,0", "").statusCode()).isEqualTo(400);
+    rig.load(TRUCK, map, _ -> {});
+    rig.load(ProfileFile.named("foot"), map, _ -> {});
+    assertThat(List.of(via("car"), via("truck"), via("foot"))).containsExactly(2L, 4L, 6L);
+    assertThat(rig.ok("GET /v1/status", "").path("profiles").propertyNames())
+        .containsExactly("foot", "truck");
+
+    rig.ok("POST /v1/origins?profile=truck", "depot,1,");
+    assertThat(rig.ok("GET /v1/origins", "").path("origins")).isEmpty();
+    long millis = route("truck", 1, 3).path("time").asLong();
+    assertThat(
+            List.of(
+                rig.ok("GET /v1/route?origin=depot&to=3&profile=hgv", "").at("/time"),
+                rig.ok("GET /v1/table?from=1&to=3&profile=truck", "").at("/times/0/0"),
+                rig.ok("POST /v1/routes?profile=truck", "[{\"from\":1,\"to\":3}]").at("/routes/0/time")))
+        .allMatch(time -> time.asLong() == millis);
+    assertThat(rig.ok("GET /table/v1/truck/0,0;0.01,0", "").at("/durations/0/1").asDouble())
+        .isBetween((double) millis / 1000 - 0.1, (double) millis / 1000 + 0.1);
+    JsonNode page = rig.ok("GET /v1/reach?origin=depot&page_size=1&profile=truck", "");
+    assertThat(rig.ok("GET " + page.path("next").asString(), "").path("vertices")).hasSize(1);
+    JsonNode walk = rig.ok("GET /route/v1/walking/0,0;0.01,0?steps=true", "").at("/routes/0");
+    assertThat(walk.findValuesAsString("mode")).containsOnly("walking");
+    assertThat(walk.path("duration").asDouble()).isBetween(800.0, 801.0);
+    assertThat(rig.ok("GET /route/v1/auto/0,0;0.01,0", "").at("/routes/0/distance").asInt(0))
+        .isLessThan(1200);
+  }
+
+  @Test
+  void oneFeedServesAllWhoDrive() throws Exception {
+    Path map = start(town("maxheight=3"));
+    rig.load(TRUCK, map, _ -> {});
+    rig.load(ProfileFile.named("bike"), map, _ -> {});
+    long cycling = route("bike", 1, 4).path("time").asLong();
+
+    JsonNode reply = rig.ok("POST /v1/speeds", "1,4,180 1,2,20 1,5,30 1,6,9");
+    assertThat(reply.path("rejected").findValuesAsString("row")).containsExactly("4");
+    assertThat(reply.path("profile_runs").propertyNames()).containsExactly("truck");
+    String pinned = "GET /v1/route?from=1&to=4&profile=truck&stale=ok&min_run=";
+    assertThat(rig.ok(pinned + reply.at("/profile_runs/truck").asLong(), "").path("time").asLong())
+        .as("at its top speed")
+        .isBetween(28_470L, 28_490L);
+    assertThat(route("car", 1, 4).path("time").asLong()).isBetween(14_230L, 14_250L);
+    assertThat(route("bike", 1, 4).path("time").asLong()).isEqualTo(cycling);
+
+    rig.ok("POST /v1/traffic?add=true", "1,2,1 2,3,1 1,3,1");
+    assertThat(via("truck")).as("an added edge is the car's alone").isEqualTo(4);
+    rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[1,4],[1,2]]}");
+    assertThat(via("truck")).isEqualTo(5);
+    rig.ok("PUT /v1/incidents/works", "{\"edges\":[[1,5]]}");
+    assertThat(via("truck")).isZero();
+    assertThat(rig.send("PUT /v1/incidents/x", "{\"edges\":[[1,5],[1,6]]}").statusCode()).isEqualTo(400);
+    assertThat(rig.incidents()).containsExactlyInAnyOrder("crash", "works");
+    rig.ok("DELETE /v1/incidents/crash", "");
+    assertThat(via("truck")).isEqualTo(4);
+
+    rig.ok("PUT /v1/incidents/weak?profile=truck", "{\"edges\":[[1,4]]}");
+    assertThat(via("truck")).isZero();
+    assertThat(route("car", 1, 4).path("path")).hasSize(2);
+    assertThat(rig.send("POST /v1/traffic?profile=truck", "1,4,9").statusCode()).isEqualTo(400);
+    rig.ok("POST /v1/traffic?profile=bike", "1,6,closed 1,2,closed");
+    assertThat(via("bike")).isEqualTo(4);
+
+    rig.node.client().drop(FeedRig.SPACE + "-truck");
+    rig.serve(_ -> {});
+    assertThat(rig.ok("POST /v1/speeds", "1,4,50").has("profile_runs")).isFalse();
+    assertThat(rig.send("GET /v1/route?from=1&to=3&profile=truck", "").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void aRepeatAppliesOnceEvenIfItsFirstAttemptCameBeforeTheProfile() throws Exception {
+    Path map = start(town(""));
+    JsonNode early = rig.ok("POST /v1/traffic", "1,2,50000", KEY, "early");
+    rig.ok("POST /v1/traffic", "1,2,60000");
+    rig.load(TRUCK, map, _ -> {});
+    assertThat(rig.ok("POST /v1/traffic", "1,2,50000", KEY, "early")).isEqualTo(early);
+    assertThat(route("truck", 1, 2).path("time").asLong()).isEqualTo(60_000);
+
+    JsonNode late = rig.ok("POST /v1/traffic", "1,2,70000", KEY, "late");
+    rig.ok("POST /v1/traffic", "1,2,80000");
+    rig.serve(_ -> {});
+    assertThat(rig.ok("POST /v1/traffic", "1,2,70000", KEY, "late")).isEqualTo(late);
+    assertThat(route("truck", 1, 2).path("time").asLong()).isEqualTo(80_000);
+  }
+
+  @Test
+  void aReleaseGivesAProfileTheTrafficOfItsNewRoads() throws Exception {
+    rig.load(TRUCK, start(town("maxheight=3")), _ -> {});
+    rig.ok("POST /v1/traffic", "1,2,closed 3,2,45000 1,5,99000");
+    rig.load(TRUCK, town("maxheight=5").write(folder), _ -> {});
+    assertThat(rig.ok("GET /v1/traffic?profile=truck", "").path("rows").valueStream())
+        .map(JsonNode::toString)
+        .containsExactlyInAnyOrder("[1,2,\"closed\"]", "[3,2,45000]", "[1,5,99000]");
+  }
+
+  @Test
+  void aLoadThatStoppedIsNotServedAndCanBeRunAgain() throws Exception {
+    Path map = start(town(""));
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    assertThatThrownBy(() ->
+            rig.load(
+                VAN,
+                map,
+                step -> {
+                  if (step.startsWith("joining")) throw new IllegalStateException("killed");
+                }))
+        .hasMessage("killed");
+    assertThat(rig.send("GET /route/v1/van/0,0;0.01,0", "").statusCode()).isEqualTo(503);
+    rig.load(VAN, map, _ -> {});
+    assertThat(via("van")).isEqualTo(4);
+  }
+
+  /** A van has the car's roads, so it must end with just the car's traffic. */
+  @Test
+  void aProfileThatIsLoadedUnderAFeedMissesNothing() throws Exception {
+    Path map = start(GridTown.of(12, ""));
+    var isLoading = new AtomicBoolean(true);
+    IntStream.range(0, 4).forEach(street -> feed(street, 40, new AtomicBoolean()));
+    List<CompletableFuture<Void>> feeds =
+        IntStream.range(0, 4)
+            .mapToObj(street ->
+                CompletableFuture.runAsync(
+                    () -> feed(street, 0, isLoading), Thread::startVirtualThread))
+            .toList();
+    rig.load(VAN, map, _ -> {});
+    isLoading.set(false);
+    feeds.forEach(CompletableFuture::join);
+    assertThat(rig.ok("GET /v1/traffic?profile=van", "").path("rows").valueStream())
+        .map(JsonNode::toString)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(rig.changes());
+    assertThat(rig.ok("GET /v1/incidents?profile=van", "").path("incidents"))
+        .isEqualTo(rig.ok("GET /v1/incidents", "").path("incidents"));
+  }
+
+  /** Each feed has a street of its own, so that no two requests for an edge overlap. */
+  private void feed(int street, int least, AtomicBoolean goesOn) {
+    var random = new Random(street + least);
+    for (int sent = 0; sent < least || goesOn.get(); sent++) {
+      int block = random.nextInt(11);
+      String edge = GridTown.node(block, street) + "," + GridTown.node(block + 1, street);
+      String incident = " /v1/incidents/" + street + "-" + random.nextInt(4);
+      switch (random.nextInt(8)) {
+        case 0 -> rig.ok("PUT" + incident, "{\"edges\":[[" + edge + "]]}");
+        case 1 -> rig.ok("DELETE" + incident, "");
+        case 2, 3 -> rig.ok("POST /v1/speeds?ttl=9000", edge + "," + 10 * random.nextInt(6));
+        case 4 -> rig.ok("POST /v1/traffic", edge + "," + random.nextInt(9000));
+        default ->
+            rig.ok(
+                "POST /v1/traffic",
+                edge + "," + List.of("closed", "open", "reset").get(random.nextInt(3)));
+      }
+    }
+  }
+}
