@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Meridian
   version: 0.7.0
-  description: Exact routes under live traffic. meridian.md explains runs and lookups, meridian-feeds.md the traffic, meridian-timetables.md the journeys, and meridian-osrm.md the paths of OSRM's API.
+  description: Exact routes under live traffic. meridian.md explains runs and lookups, meridian-feeds.md the traffic, meridian-timetables.md the journeys, meridian-profiles.md other vehicles, and meridian-osrm.md the paths of OSRM's API.
 servers:
   - url: http://127.0.0.1:7080
 security:
@@ -23,6 +23,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: The answer at one run.
@@ -39,6 +40,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       requestBody:
         required: true
         content:
@@ -89,6 +91,7 @@ paths:
           in: query
           description: On an OpenStreetMap map, accept rows that name none of its segments.
           schema: { type: boolean, default: false }
+        - $ref: "#/components/parameters/profile"
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
@@ -100,6 +103,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: One page.
@@ -127,6 +131,7 @@ paths:
         - $ref: "#/components/parameters/sent_at"
         - $ref: "#/components/parameters/feed"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/profile"
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
@@ -158,6 +163,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: One page.
@@ -180,6 +186,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: The incident, with its run.
@@ -193,6 +200,7 @@ paths:
       parameters:
         - { name: id, in: path, required: true, schema: { type: string, maxLength: 200 } }
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/profile"
       requestBody:
         required: true
         content:
@@ -212,6 +220,7 @@ paths:
       parameters:
         - { name: id, in: path, required: true, schema: { type: string, maxLength: 200 } }
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200": { $ref: "#/components/responses/Saved" }
         default: { $ref: "#/components/responses/Error" }
@@ -228,6 +237,7 @@ paths:
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
         - $ref: "#/components/parameters/distances"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200": { $ref: "#/components/responses/Table" }
         default: { $ref: "#/components/responses/Error" }
@@ -240,6 +250,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       requestBody:
         required: true
         content:
@@ -279,6 +290,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: GeoJSON, with a feature for each time. The largest comes first, and each covers the smaller ones.
@@ -385,6 +397,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: One page, with a time for each vertex.
@@ -403,6 +416,8 @@ paths:
     get:
       operationId: listOrigins
       summary: Every origin, by name.
+      parameters:
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: The origins of a fresh run.
@@ -425,7 +440,9 @@ paths:
     post:
       operationId: defineOrigins
       summary: Add or replace origins, with rows of origin,vertex,limit.
-      parameters: [{ $ref: "#/components/parameters/key" }]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/profile"
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
         "200": { $ref: "#/components/responses/Saved" }
@@ -437,6 +454,7 @@ paths:
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200": { $ref: "#/components/responses/Saved" }
         default: { $ref: "#/components/responses/Error" }
@@ -451,6 +469,7 @@ paths:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/profile"
       responses:
         "200":
           description: >-
@@ -544,6 +563,20 @@ paths:
                 type: object
                 required: [run]
                 properties:
+                  profiles:
+                    description: Each loaded profile but the car, by its name.
+                    type: object
+                    additionalProperties:
+                      type: object
+                      required: [run, edges, shares_traffic]
+                      properties:
+                        run: { $ref: "#/components/schemas/Whole" }
+                        edges: { $ref: "#/components/schemas/Whole" }
+                        shares_traffic: { type: boolean }
+                        failed_tasks: { $ref: "#/components/schemas/Whole" }
+                        needs_rebuild: { type: boolean }
+                        warm: { type: boolean }
+                        warning: { type: string }
                   transit:
                     type: object
                     required: [run, reports, timetables]
@@ -597,6 +630,11 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Needed by a service that has credentials. }
   parameters:
+    profile:
+      name: profile
+      in: query
+      description: Who travels; 404 `unknown_profile` if it is not loaded. Traffic and incidents for the car apply to every profile that drives, and those profiles take no rows of their own.
+      schema: { type: string, default: car }
     radius:
       name: radius
       in: query
@@ -692,6 +730,7 @@ components:
                 description: For each row, the first run that includes it; null if it is rejected.
                 type: array
                 items: { $ref: "#/components/schemas/WholeOrNull" }
+              profile_runs: { $ref: "#/components/schemas/ProfileRuns" }
               rejected:
                 type: array
                 items:
@@ -740,6 +779,7 @@ components:
             required: [run]
             properties:
               run: { $ref: "#/components/schemas/Whole" }
+              profile_runs: { $ref: "#/components/schemas/ProfileRuns" }
               warnings: { type: array, items: { type: string } }
     Error:
       description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 409 the map must be released again or the idempotency key was used before a loss, 413 too large, 429 busy, 503 unavailable.
@@ -754,6 +794,10 @@ components:
               cause: { enum: [no_room, late], description: "`no_room` on a 413 that smaller requests would get too; `late` on a 503 for an old `sent_at`, which has changed nothing" }
               late_ms: { type: string, description: "With `late`, the request's age" }
   schemas:
+    ProfileRuns:
+      description: For each profile that shares the car's traffic, its first run that includes the whole request.
+      type: object
+      additionalProperties: { $ref: "#/components/schemas/Whole" }
     Leg:
       type: object
       required: [mode, trip, from_stop, to_stop, from, to, departure, arrival]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Asks a Meridian service for random routes on a map, and judges them by the map's own tags.
 
-    scripts/check-routes.py MAP.osm.pbf --url http://127.0.0.1:7080
+    scripts/check-routes.py MAP.osm.pbf --url http://127.0.0.1:7080 [--profile truck]
 
 It shares no code with the loader, and needs osmium. Half the routes are between nodes and half
 between positions on roads. It then counts the pairs of buildings that have no route. The exit
@@ -34,26 +34,46 @@ OPENINGS = re.compile(
     "no|entrance|arch|sally_port|cattle_grid|toll_booth|border_control|height_restrictor"
     "|sliding_beam|((lift|swing|sliding|bump)_)?gate"
 )
-CAR = {"maxwidth": 1.9, "maxheight": 2, "maxlength": 4.8, "maxweight": 2}
+SIZE = {"maxwidth": 1.9, "maxheight": 2, "maxlength": 4.8, "maxweight": 2}
+TRUCK = {
+    **{"maxwidth": 2.55, "maxheight": 4, "maxlength": 16.5},
+    **{"maxweight": 40, "maxweightrating": 40, "maxaxleload": 11.5},
+}
+# Keys that bar the vehicle too, where its own is missing.
+ALSO = []
 
 Tags = dict[str, str]
 Steps = list[tuple[int, int]]
 Place = int | list[float]
 
 
+def judge_as_truck() -> None:
+    MODES[0] = "hgv"
+    ALSO.extend(["motorcar", "goods"])
+    SIZE.update(TRUCK)
+
+
 def permission(tags: Tags, direction: str = "") -> str | None:
-    """free, local, private or none, or else None where no tag speaks of cars."""
-    for key in (key for mode in MODES for key in (f"{mode}:{direction}", mode)):
-        if key in tags:
-            values = {value.strip() for value in tags[key].split(";")}
-            uses = {"free": FREE, "local": LOCAL, "private": PRIVATE}
-            return next((use for use, words in uses.items() if values & words), "none")
-    return None
+    """free, local, private or none, or else None where no tag speaks of the vehicle."""
+    uses = {"free": FREE, "local": LOCAL, "private": PRIVATE}
+
+    def said_by(key: str) -> str:
+        values = {value.strip() for value in tags[key].split(";")}
+        return next((use for use, words in uses.items() if values & words), "none")
+
+    keys = [key for mode in MODES for key in (f"{mode}:{direction}", mode) if key in tags][:1]
+    if not any(key.startswith(MODES[0]) for key in keys):
+        keys += [key for key in ALSO if key in tags and said_by(key) != "free"]
+    return max(map(said_by, keys), key=[*uses, "none"].index, default=None)
 
 
-def too_small(tags: Tags) -> bool:
-    limits = {key: re.fullmatch(r"(\d+\.?\d*) ?[mt]?", tags.get(key, "")) for key in CAR}
-    return any(limit and 0 < float(limit[1]) < CAR[key] for key, limit in limits.items())
+def too_small(tags: Tags, direction: str = "") -> bool:
+    for key, size in SIZE.items():
+        for form in (key, f"{key}:physical", f"{key}:{MODES[0]}", f"{key}:{direction}"):
+            limit = re.fullmatch(r"(\d+\.?\d*) ?[mt]?", tags.get(form, "").replace(",", "."))
+            if limit and 0 < float(limit[1]) < size:
+                return True
+    return False
 
 
 def use_of(tags: Tags, direction: str) -> str:
@@ -69,7 +89,7 @@ def use_of(tags: Tags, direction: str) -> str:
     invited = tags.get("highway") == "track" or any(mode in tags for mode in MODES[:3])
     if (
         one_way in (*against, "reversible")
-        or too_small(tags)
+        or too_small(tags, direction)
         or tags.get("area") == "yes"
         or tags.get("smoothness") == "impassable"
         or (tags.get("service") == "emergency_access" and not invited)
@@ -141,7 +161,7 @@ class Map:
                         self.free.add((one, other))
 
     def read_relation(self, relation: int, tags: Tags, element: ElementTree.Element) -> None:
-        kind = tags.get("restriction:motorcar", tags.get("restriction", ""))
+        kind = tags.get("restriction:" + MODES[0], tags.get("restriction", ""))
         exempt = set(tags.get("except", "").split(";")) & set(MODES)
         if tags.get("type") == "restriction" and re.match("no_|only_", kind) and not exempt:
             members = collections.defaultdict(set)
@@ -187,7 +207,7 @@ class Map:
         steps = list(zip(path, path[1:]))
         for step in steps:
             if step not in self.ways:
-                yield f"no road for cars leads from {step[0]} to {step[1]}"
+                yield f"no road for this vehicle leads from {step[0]} to {step[1]}"
                 return
         for before, node, after in zip(path, path[1:], path[2:]):
             if node in self.blocked and before != after:
@@ -211,6 +231,9 @@ class Map:
 
     def breaks(self, steps: Steps, kind: str, members: dict[tuple[str, str], set[int]]) -> bool:
         via_ways = members["via", "way"]
+        exits = (self.ways.get((v, n), set()) for v in members["via", "node"] for n in self.neighbours[v])
+        if not via_ways and not any(ways & members["to", "way"] for ways in exits):
+            return False  # The relation is a mistake: nobody can enter the way that it leads to.
         for i, step in enumerate(steps[:-1]):
             if not self.ways[step] & members["from", "way"]:
                 continue
@@ -247,7 +270,7 @@ def ask(url: str, start: Place, end: Place) -> dict:
     places = [p if isinstance(p, int) else f"{p[0]:.6f},{p[1]:.6f}" for p in (start, end)]
     try:
         with urllib.request.urlopen(
-            f"{url}/v1/route?from={places[0]}&to={places[1]}&path=true"
+            f"{url}&from={places[0]}&to={places[1]}"
         ) as reply:
             return json.load(reply)
     except urllib.error.HTTPError as error:
@@ -307,10 +330,15 @@ def main() -> int:
     parser.add_argument("--url", required=True)
     parser.add_argument("--routes", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--profile", choices=["car", "truck"], default="car")
     args = parser.parse_args()
+    url = f"{args.url}/v1/route?path=true"
+    if args.profile == "truck":
+        judge_as_truck()
+        url += "&profile=truck"
     roads, dice = Map(args.map), random.Random(args.seed)
     checks = [
-        check(roads, args.url, args.routes, dice) for check in (check_routes, check_buildings)
+        check(roads, url, args.routes, dice) for check in (check_routes, check_buildings)
     ]
     return 0 if all(checks) else 1
 

@@ -16,7 +16,8 @@ class MeridianManualTest {
           "meridian-feeds.md",
           "meridian-maps.md",
           "meridian-timetables.md",
-          "meridian-operations.md");
+          "meridian-operations.md",
+"meridian-profiles.md");
 
   @TempDir Path folder;
 
@@ -47,14 +48,16 @@ class MeridianManualTest {
         ProcessHandle.of(Long.parseLong(pid)).ifPresent(ProcessHandle::destroyForcibly);
       }
     }
-    Cluster.shared().client.drop(SPACE);
-    Cluster.shared().client.drop(SPACE + "-transit");
+    for (String ending : List.of("", "-transit", "-truck", "-foot")) {
+      Cluster.shared().client.drop(SPACE + ending);
+    }
   }
 
   private static String adapt(String command) {
     return command
         .replaceFirst("^(export BLACKBOARD_CLUSTER|./blackboard cluster up).*", "true")
         .replace("load examples/", "load --partitions 2 examples/")
+        .replace("load --profile", "load --partitions 2 --profile")
         .replace("./meridian serve &", "serve 7080")
         .replaceFirst("./meridian serve --port (\\d+) &", "serve $1")
         .replaceFirst("^./meridian (\\w+)", "\"\\$meridian\" $1 --space " + SPACE)
@@ -68,7 +71,7 @@ class MeridianManualTest {
   /** Hides the numbers of runs, the time that a load took, and the name of the test's space. */
   private static String mask(String output) {
     return output
-        .replaceAll("(\"run\":|from run )\\d+", "$1N")
+        .replaceAll("(\"run\":|\"truck\":|from run )\\d+", "$1N")
         .replaceAll("(?<=\"runs\":\\[[\\d,]{0,99})\\d+", "N")
         .replaceAll(" in [\\d.]+ s", " in N s")
         .replace(SPACE, "meridian");

@@ -270,15 +270,16 @@ final class Profiles implements AutoCloseable {
     Map<String, Object> all = new TreeMap<>();
     for (ProfileRow row : listed(view)) {
       SpaceLink link = link(row);
-      if (row.served() && link.trouble().isEmpty()) {
-        MirrorView own = link.latest();
-        Map<String, Object> one = new LinkedHashMap<>(Map.of("run", own.version()));
-        one.put("failed_tasks", own.parked());
+      if (row.served() && !link.hasNoSpace()) {
+        Optional<MirrorView> own = link.trouble().isEmpty() ? Optional.of(link.latest()) : Optional.empty();
+        Map<String, Object> one = new LinkedHashMap<>();
+        one.put("run", own.map(MirrorView::version).orElse(0L));
+        one.put("failed_tasks", own.map(MirrorView::parked).orElse(0L));
         one.put("needs_rebuild", link.needsRebuild());
         one.put("edges", row.edgeCount());
         one.put("shares_traffic", row.isFed());
         one.put("warm", link.isWarm());
-        link.warning().ifPresent(warning -> one.put("warning", warning));
+        link.trouble().or(link::warning).ifPresent(warning -> one.put("warning", warning));
         all.put(row.name(), one);
       }
     }
