@@ -231,7 +231,9 @@ class Map:
 
     def breaks(self, steps: Steps, kind: str, members: dict[tuple[str, str], set[int]]) -> bool:
         via_ways = members["via", "way"]
-        exits = (self.ways.get((v, n), set()) for v in members["via", "node"] for n in self.neighbours[v])
+        exits = (
+            self.ways.get((v, n), set()) for v in members["via", "node"] for n in self.neighbours[v]
+        )
         if not via_ways and not any(ways & members["to", "way"] for ways in exits):
             return False  # The relation is a mistake: nobody can enter the way that it leads to.
         for i, step in enumerate(steps[:-1]):
@@ -269,9 +271,7 @@ def flood(start: int, links: dict[int, list[int]]) -> set[int]:
 def ask(url: str, start: Place, end: Place) -> dict:
     places = [p if isinstance(p, int) else f"{p[0]:.6f},{p[1]:.6f}" for p in (start, end)]
     try:
-        with urllib.request.urlopen(
-            f"{url}&from={places[0]}&to={places[1]}"
-        ) as reply:
+        with urllib.request.urlopen(f"{url}&from={places[0]}&to={places[1]}") as reply:
             return json.load(reply)
     except urllib.error.HTTPError as error:
         if error.code not in (400, 404):
@@ -337,9 +337,7 @@ def main() -> int:
         judge_as_truck()
         url += "&profile=truck"
     roads, dice = Map(args.map), random.Random(args.seed)
-    checks = [
-        check(roads, url, args.routes, dice) for check in (check_routes, check_buildings)
-    ]
+    checks = [check(roads, url, args.routes, dice) for check in (check_routes, check_buildings)]
     return 0 if all(checks) else 1
 
 

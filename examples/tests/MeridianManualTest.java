@@ -17,7 +17,7 @@ class MeridianManualTest {
           "meridian-maps.md",
           "meridian-timetables.md",
           "meridian-operations.md",
-"meridian-profiles.md");
+          "meridian-profiles.md");
 
   @TempDir Path folder;
 

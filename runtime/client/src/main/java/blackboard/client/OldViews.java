@@ -1,8 +1,8 @@
 package blackboard.client;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

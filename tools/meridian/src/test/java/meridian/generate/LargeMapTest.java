@@ -3,7 +3,6 @@ package meridian.generate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.osm.ProfileFile;
 import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import meridian.graph.HeapMaps;
 import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.osm.OpenStreetMap;
+import meridian.osm.ProfileFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,7 +76,13 @@ class LargeMapTest {
 
   private static StoredMap store(Path file, int blockSize) {
     return OpenStreetMap.store(
-        file, ProfileFile.car().profile(), blockSize, FormatLevel.NEWEST, new Columns(file.getParent()), _ -> {}, _ -> {});
+        file,
+        ProfileFile.car().profile(),
+        blockSize,
+        FormatLevel.NEWEST,
+        new Columns(file.getParent()),
+        _ -> {},
+        _ -> {});
   }
 
   /** Sorted hashes of what lies ahead of each vertex, whatever numbers copies and networks have. */

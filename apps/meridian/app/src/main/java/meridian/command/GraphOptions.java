@@ -1,6 +1,5 @@
 package meridian.command;
 
-import meridian.osm.Profile;
 import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import meridian.graph.StoredGraph;
 import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.osm.OpenStreetMap;
+import meridian.osm.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -53,15 +53,18 @@ public final class GraphOptions {
   }
 
   /** The graph stays outside the heap. */
-  GraphParts parts(Path file, Profile profile, FormatLevel level, Columns columns, StepPrinter progress) {
+  GraphParts parts(
+      Path file, Profile profile, FormatLevel level, Columns columns, StepPrinter progress) {
     return made(file).orElseGet(() -> stored(file, profile, level, columns, progress));
   }
 
-  private GraphParts stored(Path file, Profile profile, FormatLevel level, Columns columns, StepPrinter progress) {
+  private GraphParts stored(
+      Path file, Profile profile, FormatLevel level, Columns columns, StepPrinter progress) {
     progress.accept("Reading " + file);
     if (isMap(file)) {
       StoredMap map =
-          OpenStreetMap.store(file, profile, StoredParts.BLOCK_SIZE, level, columns, progress, progress);
+          OpenStreetMap.store(
+              file, profile, StoredParts.BLOCK_SIZE, level, columns, progress, progress);
       progress.accept(counts(map.nodes().vertexCount(), map.nodes().edgeCount()));
       return StoredParts.of(map);
     }

@@ -1,15 +1,12 @@
 package meridian.command;
 
-import blackboard.wire.FormatLevel;
-import meridian.index.MeridianSpace;
-import meridian.index.load.ProfileList;
-import meridian.osm.ProfileFile;
-import java.util.ArrayList;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ControlRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -20,9 +17,12 @@ import meridian.graph.GraphParts;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.graph.StoredParts;
+import meridian.index.MeridianSpace;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
+import meridian.index.load.ProfileList;
 import meridian.index.release.ServedGraph;
+import meridian.osm.ProfileFile;
 import meridian.transit.Timetable;
 import meridian.transit.gtfs.GtfsFeed;
 import meridian.transit.store.TimetableLoader;
@@ -111,7 +111,11 @@ public final class LoadCommand implements Runnable {
       loadGraph(deployment);
       return;
     }
-    if (file == null && (graphs.hasCoordinates() || originsFile != null || profiles.isGiven() || !part.equals("1/1"))) {
+    if (file == null
+        && (graphs.hasCoordinates()
+            || originsFile != null
+            || profiles.isGiven()
+            || !part.equals("1/1"))) {
       throw new BadInputException("--coords, --origins, --profile and --part need a GRAPH");
     }
     var progress = new StepPrinter();
@@ -204,7 +208,8 @@ public final class LoadCommand implements Runnable {
     Path report =
         leftoversFile == null || ProfileOptions.isCar(one)
             ? leftoversFile
-            : leftoversFile.resolveSibling(one.profile().name() + "-" + leftoversFile.getFileName());
+            : leftoversFile.resolveSibling(
+                one.profile().name() + "-" + leftoversFile.getFileName());
     try (var leftovers = new LeftoverReport(report, spaceOf(one))) {
       BiFunction<GraphParts, Optional<ServedGraph.Source>, Loader.Job> jobs =
           (graph, source) -> {

@@ -62,7 +62,7 @@ public final class RouteCommand implements Callable<Integer> {
                 URLEncoder.encode(to, UTF_8),
                 path,
                 radius == null ? "" : "&radius=" + radius,
- profile == null ? "" : "&profile=" + URLEncoder.encode(profile, UTF_8));
+                profile == null ? "" : "&profile=" + URLEncoder.encode(profile, UTF_8));
     return service.use(client -> {
       print(client.get(target));
       return 0;

@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.ProfileRow;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -67,6 +66,7 @@ import meridian.rules.Incident;
 import meridian.rules.Names;
 import meridian.rules.Outpost;
 import meridian.rules.Places;
+import meridian.rules.ProfileRow;
 import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.Standing;

@@ -16,9 +16,9 @@ import meridian.graph.Pace;
 import meridian.graph.SortedIds;
 
 /**
- * The parts of a file that matter to a profile. One pass finds the roads and restrictions, and a second
- * their nodes. Merged extracts may have several versions of an element, of which the newest counts,
- * so the second pass also drops whatever has a newer version that no longer matters.
+ * The parts of a file that matter to a profile. One pass finds the roads and restrictions, and a
+ * second their nodes. Merged extracts may have several versions of an element, of which the newest
+ * counts, so the second pass also drops whatever has a newer version that no longer matters.
  */
 final class Extract {
   /** Judging a way's tags is most of the first pass, so this many are judged on all cores. */
@@ -36,7 +36,13 @@ final class Extract {
   private final LongHashSet absentTargets = new LongHashSet();
   private long nodesNamed;
 
-  Extract(Path file, Profile profile, Consumer<Elements> scan, Columns columns, Report report, Pace pace) {
+  Extract(
+      Path file,
+      Profile profile,
+      Consumer<Elements> scan,
+      Columns columns,
+      Report report,
+      Pace pace) {
     this.file = file;
     this.profile = profile;
     this.report = report;
@@ -72,7 +78,11 @@ final class Extract {
 
   private void noteIgnoredTags(String kind, Elements.Head head) {
     note("conditional tags", kind, head, (key, _) -> Conditions.concern(profile, key));
-    note("limits that cannot be read", kind, head, (key, value) -> SizeLimits.isUnreadable(profile, key, value));
+    note(
+        "limits that cannot be read",
+        kind,
+        head,
+        (key, value) -> SizeLimits.isUnreadable(profile, key, value));
   }
 
   private void note(

@@ -38,10 +38,20 @@ public final class OpenStreetMap {
     return read(file, _ -> {});
   }
 
-  /** Reads a map for the car into the heap, and gives a line for each kind of thing that it left out. */
+  /**
+   * Reads a map for the car into the heap, and gives a line for each kind of thing that it left
+   * out.
+   */
   public static Graph read(Path file, Consumer<String> notes) {
     return HeapMaps.of(
-        store(file, ProfileFile.car().profile(), StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, notes, _ -> {}));
+        store(
+            file,
+            ProfileFile.car().profile(),
+            StoredParts.BLOCK_SIZE,
+            FormatLevel.NEWEST,
+            Columns.TEMPORARY,
+            notes,
+            _ -> {}));
   }
 
   /**

@@ -1,10 +1,10 @@
 package meridian.osm;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.graph.Numbers;
 
 /**
@@ -28,8 +28,8 @@ record Restriction(String kind, long[] from, long[] viaNodes, long[] viaWays, lo
     boolean exempt =
         Arrays.stream(tags.getOrDefault("except", "").split("[;,]", -1))
             .map(String::strip)
-.map(mode -> mode.equals("car") ? "motorcar" : mode)
-.anyMatch(profile.modes()::contains);
+            .map(mode -> mode.equals("car") ? "motorcar" : mode)
+            .anyMatch(profile.modes()::contains);
     if (exempt
         || Conditions.areTimed(tags)
         || !(keys.contains(type) || type.equals("restriction"))

@@ -1,9 +1,9 @@
 package meridian.osm;
 
-import java.util.function.ToDoubleFunction;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

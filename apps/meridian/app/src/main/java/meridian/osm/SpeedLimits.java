@@ -2,7 +2,6 @@ package meridian.osm;
 
 import static java.util.Map.entry;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +10,7 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The spellings of a speed limit, in km/h. */
 final class SpeedLimits {
@@ -85,9 +85,12 @@ final class SpeedLimits {
 
   /** The limit going forward or backward, or an advised speed if that is less. */
   static OptionalDouble of(Map<String, String> tags, Profile profile, String direction) {
-    Stream<String> own = profile.modes().stream().filter(mode -> !mode.equals("vehicle")).map("maxspeed:"::concat);
+    Stream<String> own =
+        profile.modes().stream().filter(mode -> !mode.equals("vehicle")).map("maxspeed:"::concat);
     OptionalDouble legal =
-        Stream.concat(own, KEYS.stream()).flatMapToDouble(key -> read(tags, key, direction).stream()).findFirst();
+        Stream.concat(own, KEYS.stream())
+            .flatMapToDouble(key -> read(tags, key, direction).stream())
+            .findFirst();
     OptionalDouble advised = read(tags, "maxspeed:advisory", direction);
     return advised.orElse(Double.MAX_VALUE) < legal.orElse(Double.MAX_VALUE) ? advised : legal;
   }

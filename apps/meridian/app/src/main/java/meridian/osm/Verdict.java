@@ -1,7 +1,7 @@
 package meridian.osm;
 
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import meridian.graph.Numbers;
 
 /**
@@ -23,7 +23,8 @@ record Verdict(Access access, String why, String tag) {
   /** By the value of an access key. */
   static Verdict by(Map<String, String> tags, Profile profile, String key) {
     String value = tags.getOrDefault(key, "");
-    Access access = !profile.drives() && ALSO_OPENING.contains(value) ? Access.OPEN : Access.of(value);
+    Access access =
+        !profile.drives() && ALSO_OPENING.contains(value) ? Access.OPEN : Access.of(value);
     return isPublic(access)
         ? new Verdict(access, "", "")
         : closed("whose access tags do not admit " + profile.one(), tags, key).as(access);

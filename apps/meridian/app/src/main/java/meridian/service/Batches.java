@@ -68,7 +68,9 @@ final class Batches {
   CompletableFuture<Response> routes(HttpCall call) {
     List<Lookups.Trip> trips = trips(call.body(), Place.radius(call));
     count.add(trips.size());
-    return link.profiles.on(call, own -> own.lookUpAside(call, (index, run) -> answer(trips, index, run, call.charge())));
+    return link.profiles.on(
+        call,
+        own -> own.lookUpAside(call, (index, run) -> answer(trips, index, run, call.charge())));
   }
 
   private static List<Lookups.Trip> trips(byte[] body, int radius) {

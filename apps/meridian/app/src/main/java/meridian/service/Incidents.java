@@ -1,10 +1,5 @@
 package meridian.service;
 
-import meridian.index.RoadIndex;
-import meridian.graph.BadInputException;
-import java.util.function.IntPredicate;
-import java.util.function.Function;
-import java.util.BitSet;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
@@ -18,12 +13,17 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import meridian.graph.BadInputException;
+import meridian.index.RoadIndex;
 import meridian.index.traffic.TrafficBatch;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
@@ -81,7 +81,8 @@ final class Incidents {
     }
     return link.profiles
         .fed()
-        .thenCompose(members -> Profiles.all(members.stream().map(it -> edgesOf(it, call)).toList()))
+        .thenCompose(
+            members -> Profiles.all(members.stream().map(it -> edgesOf(it, call)).toList()))
         .thenComposeAsync(
             known ->
                 known.stream().allMatch(BitSet::isEmpty)
@@ -136,7 +137,10 @@ final class Incidents {
                 () ->
                     link.profiles.isCar(to)
                         ? first.apply(to).thenCompose(passOn).thenApply(Origins::receipt)
-                        : first.apply(to).thenApply(SharedWrite::alone).thenApply(Origins::receipt)));
+                        : first
+                            .apply(to)
+                            .thenApply(SharedWrite::alone)
+                            .thenApply(Origins::receipt)));
   }
 
   private static CompletableFuture<Writer.Outcome> save(
@@ -196,7 +200,8 @@ final class Incidents {
       if (weight >= PAGE_WEIGHT) {
         reply.put(
             "next",
-            "/v1/incidents?start=%d&stale=ok&min_run=%d".formatted(incident.id(), view.version()) + profile);
+            "/v1/incidents?start=%d&stale=ok&min_run=%d".formatted(incident.id(), view.version())
+                + profile);
         break;
       }
       listed.add(fields(incident));

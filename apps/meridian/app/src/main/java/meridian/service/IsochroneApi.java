@@ -74,7 +74,8 @@ final class IsochroneApi {
     if (!mode.equals("car") && !mode.equals("transit")) {
       throw HttpError.badRequest("mode must be car or transit");
     }
-    for (String other : mode.equals("car") ? Rider.PARAMETERS : List.of("radius", Profiles.PARAMETER)) {
+    for (String other :
+        mode.equals("car") ? Rider.PARAMETERS : List.of("radius", Profiles.PARAMETER)) {
       if (call.query(other).isPresent()) {
         throw HttpError.badRequest(other + " does not go with mode=" + mode);
       }

@@ -1,11 +1,11 @@
 package meridian.service;
 
-import java.util.function.LongSupplier;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import meridian.index.RoadIndex;
 import meridian.rules.Catalog;
 import meridian.rules.FeedTime;

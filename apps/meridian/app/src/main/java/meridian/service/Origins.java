@@ -2,7 +2,6 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.concurrent.ConcurrentHashMap;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
 import blackboard.web.HttpCall;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import meridian.graph.Columns;
@@ -64,11 +64,13 @@ final class Origins implements AutoCloseable {
    * It holds no room while it waits for the cluster, since stale lookups need that in an outage.
    */
   CompletableFuture<Response> list(HttpCall call) {
-    return link.profiles.on(call, own -> list(call, listings.computeIfAbsent(own, Origins::listing)));
+    return link.profiles.on(
+        call, own -> list(call, listings.computeIfAbsent(own, Origins::listing)));
   }
 
   private static SharedRead<Response> listing(SpaceLink link) {
-    return new SharedRead<>(() -> Response.json(Map.of("origins", Standings.origins(link.space()))));
+    return new SharedRead<>(
+        () -> Response.json(Map.of("origins", Standings.origins(link.space()))));
   }
 
   private CompletableFuture<Response> list(HttpCall call, SharedRead<Response> listing) {
@@ -117,7 +119,8 @@ final class Origins implements AutoCloseable {
   }
 
   /** It starts from a fresh run, so that it knows the vertices of a map that was just released. */
-  private static CompletableFuture<Response> change(HttpCall call, SpaceLink link, Writer.Translator translator) {
+  private static CompletableFuture<Response> change(
+      HttpCall call, SpaceLink link, Writer.Translator translator) {
     Mirror mirror = link.mirror();
     return link.admitChange(
         call,
@@ -126,7 +129,8 @@ final class Origins implements AutoCloseable {
                 .fresh(FRESH_WAIT)
                 .thenCompose(_ -> giveWay(mirror, MOST_PAUSES))
                 .thenCompose(_ -> link.write(call, true, translator, AsyncSpace::write))
-                .thenApply(SharedWrite::alone).thenApply(Origins::receipt));
+                .thenApply(SharedWrite::alone)
+                .thenApply(Origins::receipt));
   }
 
   /** A change of an origin puts off a switch of maps, so it waits a little for one that is due. */
@@ -183,7 +187,8 @@ final class Origins implements AutoCloseable {
         });
   }
 
-  private static Response reply(HttpCall call, KeptSets.Name set, ReachPage page, int place, int size) {
+  private static Response reply(
+      HttpCall call, KeptSets.Name set, ReachPage page, int place, int size) {
     Map<String, Object> reply = new LinkedHashMap<>();
     reply.put("run", set.run());
     reply.put("vertices", page.vertices());
@@ -195,7 +200,8 @@ final class Origins implements AutoCloseable {
                 "next",
                 "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
                         .formatted(origin, size, vertex, set.run(), place + page.vertices().length)
-                    + Cursors.parameter(set.map()) + Profiles.parameterOf(call)));
+                    + Cursors.parameter(set.map())
+                    + Profiles.parameterOf(call)));
     return Response.json(reply);
   }
 

@@ -1,7 +1,5 @@
 package meridian.service;
 
-import meridian.osrm.Request;
-import java.util.function.Function;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -11,11 +9,13 @@ import blackboard.wire.access.Need;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import meridian.osrm.NearestQuery;
 import meridian.osrm.Query;
 import meridian.osrm.Refusal;
+import meridian.osrm.Request;
 import meridian.osrm.RouteQuery;
 import meridian.osrm.TableQuery;
 
@@ -115,11 +115,15 @@ final class OsrmApi {
         long trips = query.tripCount();
         // Its stops take up to fifty times the bytes of its URL, so it is read again in its turn.
         yield () ->
-            forProfile(parsed, own -> tables.send(
-                own,
+            forProfile(
                 parsed,
-                trips,
-                (index, run) -> new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run)));
+                own ->
+                    tables.send(
+                        own,
+                        parsed,
+                        trips,
+                        (index, run) ->
+                            new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run)));
       }
       default ->
           throw (SERVICES.contains(service) ? Refusal.NOT_IMPLEMENTED : Refusal.INVALID_SERVICE)
@@ -127,7 +131,9 @@ final class OsrmApi {
     };
   }
 
-  /** OSRM ignores the profile's name, so clients send any, and one that is unknown means the car. */
+  /**
+   * OSRM ignores the profile's name, so clients send any, and one that is unknown means the car.
+   */
   private CompletableFuture<Response> forProfile(
       HttpCall call, Function<SpaceLink, CompletableFuture<Response>> work) {
     String name = call.path("profile");

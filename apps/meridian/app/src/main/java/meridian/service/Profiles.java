@@ -186,7 +186,12 @@ final class Profiles implements AutoCloseable {
   private synchronized SpaceLink newLink(ProfileRow row) {
     if (closed) throw HttpError.unavailable("this service is stopping");
     return links.computeIfAbsent(
-        row.name(), name -> car.beside(MeridianSpace.ofProfile(carSpace, name), name, (double) row.edgeCount() / (double) (row.edgeCount() + edgeCount)));
+        row.name(),
+        name ->
+            car.beside(
+                MeridianSpace.ofProfile(carSpace, name),
+                name,
+                (double) row.edgeCount() / (double) (row.edgeCount() + edgeCount)));
   }
 
   /**
@@ -246,7 +251,8 @@ final class Profiles implements AutoCloseable {
     Catalog map = view.get(Catalog.class, Catalog.KEY);
     long cars = map == null ? 1 : Math.max(1, map.edgeCount());
     List<ProfileRow> rows = listed(view);
-    edgeCount = cars + rows.stream().filter(this::mayHaveSpace).mapToLong(ProfileRow::edgeCount).sum();
+    edgeCount =
+        cars + rows.stream().filter(this::mayHaveSpace).mapToLong(ProfileRow::edgeCount).sum();
     car.useShareOfCache((double) cars / edgeCount);
     rows.forEach(row -> link(row).useShareOfCache((double) row.edgeCount() / edgeCount));
     return true;
@@ -271,7 +277,8 @@ final class Profiles implements AutoCloseable {
     for (ProfileRow row : listed(view)) {
       SpaceLink link = link(row);
       if (row.served() && !link.hasNoSpace()) {
-        Optional<MirrorView> own = link.trouble().isEmpty() ? Optional.of(link.latest()) : Optional.empty();
+        Optional<MirrorView> own =
+            link.trouble().isEmpty() ? Optional.of(link.latest()) : Optional.empty();
         Map<String, Object> one = new LinkedHashMap<>();
         one.put("run", own.map(MirrorView::version).orElse(0L));
         one.put("failed_tasks", own.map(MirrorView::parked).orElse(0L));

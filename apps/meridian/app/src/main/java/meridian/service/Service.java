@@ -274,7 +274,12 @@ public final class Service implements AutoCloseable {
                 "/v1/speeds",
                 Need.WRITE,
                 RouteInput.BODY.and(
-                    "ttl", "observed_at", "by", SentAt.PARAMETER, FeedPlace.PARAMETER, Profiles.PARAMETER),
+                    "ttl",
+                    "observed_at",
+                    "by",
+                    SentAt.PARAMETER,
+                    FeedPlace.PARAMETER,
+                    Profiles.PARAMETER),
                 traffic::postSpeeds)
             .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
             .get(
@@ -413,7 +418,10 @@ public final class Service implements AutoCloseable {
     if (link.isWarm()) {
       MirrorView view = link.latest();
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
-      metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked() + link.profiles.failedTasks());
+      metrics.gauge(
+          "meridian_failed_tasks",
+          "Tasks that failed, at that run.",
+          view.parked() + link.profiles.failedTasks());
       metrics.gauge(
           "meridian_followed_partitions",
           "Partitions that push each run to this service.",

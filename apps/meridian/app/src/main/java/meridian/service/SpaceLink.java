@@ -145,7 +145,9 @@ final class SpaceLink implements AutoCloseable {
     profiles = new Profiles(cluster, name, this);
   }
 
-  /** It has a cache of its own, and no regions. The threads and the room for requests are shared. */
+  /**
+   * It has a cache of its own, and no regions. The threads and the room for requests are shared.
+   */
   private SpaceLink(SpaceLink car, String name, String profile) {
     this.name = name;
     cluster = car.cluster;
@@ -184,7 +186,9 @@ final class SpaceLink implements AutoCloseable {
   }
 
   private long cacheBytes() {
-    return cacheShare == 1 ? options.cacheBytes() : Math.max(LEAST_SHARE_BYTES, (long) (options.cacheBytes() * cacheShare));
+    return cacheShare == 1
+        ? options.cacheBytes()
+        : Math.max(LEAST_SHARE_BYTES, (long) (options.cacheBytes() * cacheShare));
   }
 
   /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */

@@ -60,7 +60,8 @@ final class TableReplies {
   }
 
   /** Sends a table of so many trips, all at the one run that the call asks for. */
-  CompletableFuture<Response> send(SpaceLink link, HttpCall call, long trips, Searchers.Lookup<TableText> table) {
+  CompletableFuture<Response> send(
+      SpaceLink link, HttpCall call, long trips, Searchers.Lookup<TableText> table) {
     Function<MirrorView, TableText> begin =
         view -> table.answer(RoadIndex.of(view), view.version());
     return trips <= MOST_TRIPS_AT_ONCE

@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.osm.Profile;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import blackboard.web.HttpCall;
@@ -27,6 +26,7 @@ import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
 import meridian.index.traffic.TrafficRows;
+import meridian.osm.Profile;
 import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -67,7 +67,8 @@ final class Traffic {
   private CompletableFuture<Writer.Outcome> saveWeights(HttpCall call, Target target) {
     boolean add = call.flag("add") && target.mayAdd;
     Writer.Translator whole =
-        translator(call, target, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
+        translator(
+            call, target, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
     return write(
         call,
         target,
@@ -151,9 +152,7 @@ final class Traffic {
 
     @Override
     public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
-      return isTimed()
-          ? to.timedWrites.saveSpeeds(call, space, tuples)
-          : saver.save(space, tuples);
+      return isTimed() ? to.timedWrites.saveSpeeds(call, space, tuples) : saver.save(space, tuples);
     }
 
     Writer.Outcome noteSaved(Writer.Outcome outcome) {
@@ -190,7 +189,9 @@ final class Traffic {
     return (index, wanted) -> {
       var warnings = new ArrayList<String>();
       var body = new ByteArrayInputStream(call.body());
-      return reader.read(body, warnings::add, index, index.rows(wanted).cappedAt(target.topSpeed)).warnedOf(warnings);
+      return reader
+          .read(body, warnings::add, index, index.rows(wanted).cappedAt(target.topSpeed))
+          .warnedOf(warnings);
     };
   }
 
@@ -299,7 +300,10 @@ final class Traffic {
           reply.put("rows", page.rows().stream().map(Traffic::columns).toList());
           // Later pages are at least as fresh as this one, without each waiting for a run.
           String rest =
-              "&stale=ok&min_run=" + view.version() + Cursors.parameter(cursors.mapOf(view)) + Profiles.parameterOf(call);
+              "&stale=ok&min_run="
+                  + view.version()
+                  + Cursors.parameter(cursors.mapOf(view))
+                  + Profiles.parameterOf(call);
           page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next + rest));
           return Response.json(reply);
         });

@@ -120,7 +120,10 @@ final class TransitApi implements AutoCloseable {
 
   /** A miss in either view starts the search again, on a thread where both may wait. */
   private CompletableFuture<Response> search(
-      Live live, MirrorView map, Optional<MirrorView> paths, Function<Surroundings, Response> body) {
+      Live live,
+      MirrorView map,
+      Optional<MirrorView> paths,
+      Function<Surroundings, Response> body) {
     var work = map.hold(new CompletableFuture<Boolean>());
     var _ = paths.map(view -> view.hold(work));
     return map.compute(view ->

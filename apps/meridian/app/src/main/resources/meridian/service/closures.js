@@ -46,7 +46,9 @@ export async function reopen(edges, query) {
     await call(incidentOf(edges, query), TIMEOUT_MS);
   } catch (error) {
     if (error.cause !== 404 && error.cause !== 400) throw error;
-    return error.cause === 404 && (await hasIncident(edges, query)) ? { run: 0 } : sendRows(edges, "open", query);
+    return error.cause === 404 && (await hasIncident(edges, query))
+      ? { run: 0 }
+      : sendRows(edges, "open", query);
   }
   return call(incidentOf(edges, query), TIMEOUT_MS, { method: "DELETE" });
 }

@@ -3,7 +3,6 @@ package meridian.directions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import meridian.osm.ProfileFile;
 import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,6 +21,7 @@ import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import meridian.osm.MapText;
 import meridian.osm.OpenStreetMap;
+import meridian.osm.ProfileFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,7 +166,7 @@ class TurningRoundTest {
         HeapMaps.of(
             OpenStreetMap.store(
                 map.write(folder),
- ProfileFile.car().profile(),
+                ProfileFile.car().profile(),
                 StoredParts.BLOCK_SIZE,
                 FormatLevel.FLOOR,
                 new Columns(folder),

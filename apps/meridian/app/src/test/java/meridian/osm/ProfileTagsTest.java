@@ -144,7 +144,8 @@ class ProfileTagsTest {
         ProfileFile.parse(
                 """
                 {"name": "van", "like": "truck", "top_speed": null,
-                 "size": {"weight": 3.5}, "speeds": {"motorway": null, "track": 12}}""",
+                 "size": {"weight": 3.5}, "speeds": {"motorway": null, "track": 12}}\
+                """,
                 "van.json")
             .profile();
     assertThat(van.size()).isEqualTo(new Profile.Size(2.55, 4, 16.5, 3.5, 3.5, 3.5));

@@ -177,6 +177,7 @@ class TagsTest {
   @ParameterizedTest
   @CsvSource({"'10,000 lbs', OPEN", "'3,500 kg', OPEN", "'1,500 kg', CLOSED", "'1,500', CLOSED"})
   void aCommaInPoundsOrKilogramsSetsOffThousands(String limit, Access access) {
-    assertThat(SizeLimits.judge(Map.of("maxweight", limit), CAR, "forward").access()).isEqualTo(access);
+    assertThat(SizeLimits.judge(Map.of("maxweight", limit), CAR, "forward").access())
+        .isEqualTo(access);
   }
 }

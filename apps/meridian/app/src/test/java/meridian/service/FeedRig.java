@@ -2,30 +2,30 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.graph.HeapMaps;
-import meridian.graph.Graph;
-import meridian.graph.Columns;
-import meridian.graph.StoredParts;
-import meridian.graph.StoredMap;
-import meridian.osm.OpenStreetMap;
-import meridian.osm.ProfileFile;
-import meridian.osm.Profile;
-import meridian.index.load.ProfileList;
-import blackboard.wire.FormatLevel;
-import java.nio.file.Path;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
+import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import meridian.graph.Columns;
+import meridian.graph.Graph;
+import meridian.graph.HeapMaps;
+import meridian.graph.StoredMap;
+import meridian.graph.StoredParts;
 import meridian.index.MeridianSpace;
 import meridian.index.load.Loader;
+import meridian.index.load.ProfileList;
+import meridian.osm.OpenStreetMap;
+import meridian.osm.Profile;
+import meridian.osm.ProfileFile;
 import meridian.rules.Blueprint;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,7 +58,13 @@ final class FeedRig implements AutoCloseable {
         new ProfileList.Entry(profile.name(), file.text(), profile.drives(), profile.topSpeed());
     StoredMap stored =
         OpenStreetMap.store(
-            map, profile, StoredParts.BLOCK_SIZE, FormatLevel.NEWEST, Columns.TEMPORARY, _ -> {}, _ -> {});
+            map,
+            profile,
+            StoredParts.BLOCK_SIZE,
+            FormatLevel.NEWEST,
+            Columns.TEMPORARY,
+            _ -> {},
+            _ -> {});
     Graph graph = HeapMaps.of(stored);
     list.begin(entry);
     new Loader(node.client(), list.spaceOf(profile.name()), Deployment.withPartitions(2), progress)

@@ -57,7 +57,8 @@ class ProfilesTest {
   }
 
   private JsonNode route(String profile, int from, int to) {
-    return rig.ok("GET /v1/route?path=true&from=%d&to=%d&profile=%s".formatted(from, to, profile), "");
+    return rig.ok(
+        "GET /v1/route?path=true&from=%d&to=%d&profile=%s".formatted(from, to, profile), "");
   }
 
   private long via(String profile) {
@@ -82,7 +83,8 @@ class ProfilesTest {
             List.of(
                 rig.ok("GET /v1/route?origin=depot&to=3&profile=hgv", "").at("/time"),
                 rig.ok("GET /v1/table?from=1&to=3&profile=truck", "").at("/times/0/0"),
-                rig.ok("POST /v1/routes?profile=truck", "[{\"from\":1,\"to\":3}]").at("/routes/0/time")))
+                rig.ok("POST /v1/routes?profile=truck", "[{\"from\":1,\"to\":3}]")
+                    .at("/routes/0/time")))
         .allMatch(time -> time.asLong() == millis);
     assertThat(rig.ok("GET /table/v1/truck/0,0;0.01,0", "").at("/durations/0/1").asDouble())
         .isBetween((double) millis / 1000 - 0.1, (double) millis / 1000 + 0.1);
@@ -118,7 +120,8 @@ class ProfilesTest {
     assertThat(via("truck")).isEqualTo(5);
     rig.ok("PUT /v1/incidents/works", "{\"edges\":[[1,5]]}");
     assertThat(via("truck")).isZero();
-    assertThat(rig.send("PUT /v1/incidents/x", "{\"edges\":[[1,5],[1,6]]}").statusCode()).isEqualTo(400);
+    assertThat(rig.send("PUT /v1/incidents/x", "{\"edges\":[[1,5],[1,6]]}").statusCode())
+        .isEqualTo(400);
     assertThat(rig.incidents()).containsExactlyInAnyOrder("crash", "works");
     rig.ok("DELETE /v1/incidents/crash", "");
     assertThat(via("truck")).isEqualTo(4);

@@ -526,7 +526,8 @@ class ReleaseTest {
             }
           };
       long[] ends = {LENGTH, LENGTH + 1};
-      Writer.Translator incident = (index, wanted) -> index.rows(wanted).incident(1, "a", ends, 0, _ -> false);
+      Writer.Translator incident =
+          (index, wanted) -> index.rows(wanted).incident(1, "a", ends, 0, _ -> false);
       new Writer(open(mirror), Optional.empty(), incident, lagging, AsyncSpace::write)
           .write(_ -> {})
           .join();

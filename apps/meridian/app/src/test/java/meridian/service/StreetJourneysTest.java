@@ -4,7 +4,6 @@ import static meridian.service.TransitClient.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import meridian.osm.ProfileFile;
 import blackboard.client.Deployment;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
+import meridian.osm.ProfileFile;
 import meridian.transit.FeedText;
 import meridian.transit.gtfs.GtfsFeed;
 import meridian.transit.store.TimetableLoader;

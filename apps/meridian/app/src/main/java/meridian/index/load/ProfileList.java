@@ -64,7 +64,8 @@ public final class ProfileList {
   }
 
   private Space require(String name) {
-    return open(name).orElseThrow(() -> new BadInputException("the space " + name + " was dropped"));
+    return open(name)
+        .orElseThrow(() -> new BadInputException("the space " + name + " was dropped"));
   }
 
   private List<ProfileRow> rows() {

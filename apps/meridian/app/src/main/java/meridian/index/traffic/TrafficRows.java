@@ -1,10 +1,10 @@
 package meridian.index.traffic;
 
-import java.util.BitSet;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +87,8 @@ public final class TrafficRows {
   /** Unless {@code add} is set, a map rejects the rows that name none of its segments. */
   public TrafficBatch weights(List<TrafficRow> rows, boolean add) {
     var sorter = new TrafficBatch.Sorter(rows.size(), false);
-    var verdicts = new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), topSpeed > 0);
+    var verdicts =
+        new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), topSpeed > 0);
     Set<Ends> newEdges = new HashSet<>();
     for (int i = 0; i < rows.size(); i++) {
       if (!wanted.test(i)) {
@@ -221,8 +222,7 @@ public final class TrafficRows {
     return sorter.finish(TrafficBatch.NO_ENDS);
   }
 
-  private void add(
-      TrafficBatch.Sorter sorter, int row, Verdict verdict, Speed speed, Stamp stamp) {
+  private void add(TrafficBatch.Sorter sorter, int row, Verdict verdict, Speed speed, Stamp stamp) {
     double rate = speed.kilometresPerHour();
     sorter.add(
         row,
@@ -277,7 +277,8 @@ public final class TrafficRows {
    * @param ends the two ids of each of its edges
    * @param excused the edges, by their places, that may be unknown since another profile has them
    */
-  public TrafficBatch incident(long id, String name, long[] ends, long endMillis, IntPredicate excused) {
+  public TrafficBatch incident(
+      long id, String name, long[] ends, long endMillis, IntPredicate excused) {
     @Nullable Verdict[] verdicts =
         judge(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false);
     List<String> warnings = new ArrayList<>();

@@ -49,7 +49,9 @@ final class Tile {
   /** What stops a car need not stop a walker, so only a map for walkers is believed in this. */
   private static boolean isBarred(Street street, StreetView streets, long tail, long head) {
     return street.is(Street.WALKED)
-        && (street.is(Street.DESTINATION_ONLY) || streets.isBarrier(tail) || streets.isBarrier(head));
+        && (street.is(Street.DESTINATION_ONLY)
+            || streets.isBarrier(tail)
+            || streets.isBarrier(head));
   }
 
   private boolean join(Located from, Located to) {
