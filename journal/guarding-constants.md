@@ -20,6 +20,16 @@ Nothing is shared but read-only tables, so partitions need no lock, and a batch 
 - The list of what the JDK changes (`Mutators`) was checked against every allowed method with an array, a buffer, an `Appendable` or a generator among its parameters.
 - `HiddenState` stays, at two thirds of its size, to refuse the plain cases in `deploy`.
 
+**What an outside test then found.** A model tried 55 more routes on real processes, and five got through. In each, the JDK made the change for an object that no guarded call had been given.
+
+| Route | Now |
+|---|---|
+| A collector that an initializer made, or whose accumulator is called directly. Reading for more of the kind added `groupingBy` into a shallow copy of a constant map. | Every collector from `Collectors` asks before it fills a container (`GuardedCollector`). That replaced the check of its supplier, and costs a lookup for each element in programs with changeable constants. |
+| The JDK steps through a constant iterator that the program returned, or clears an `entrySet`. | Such returns are guarded, those of method references too. |
+| `andThen` on constant statistics | It counts as a change. |
+| A stream, a collector's hidden state, or such a chain of consumers as a constant | No use leaves it as it was, so `deploy` refuses it. One that is deployed already is not guarded. |
+| The first `BitSet.clone()` trims the original. | The survey makes that first copy. |
+
 **Cost.** Meridian has no changeable constant, so it has no guard on a store or a collection. The relay of `scripts/tiny-tasks.sh` has two, both in a constructor that only `define` calls.
 A program with such constants loads twice, which took the relay about 0.1 s.
 In two alternating pairs on 7 shared cores, `short-relay` ran 2.07 and 2.20 million tasks a second on 0.6.0, and 2.10 and 2.20 guarded; `short-hot` 1.89 and 2.03, and 1.92 and 2.12. One rule's body, best of 12 rounds, on a busy machine:

@@ -86,11 +86,8 @@ public final class Programs {
     Class<?> main = loadCopy(code);
     Defined copy = defineAndFreeze(main, null);
     List<Class<?>> classes = ((GuardedLoader) main.getClassLoader()).loadedClasses();
-    if (start(() -> Constants.changeWhenRead(classes, copy.schema))) {
-      throw new ProgramException(
-          "a LinkedHashMap in access order outlives the tasks, and each get would change it;"
-              + " use the order of insertion, or make the map inside the rule");
-    }
+    Optional<String> unguardable = start(() -> Constants.whyUnguardable(classes, copy.schema));
+    if (unguardable.isPresent()) throw new ProgramException(unguardable.get());
     for (String name : readingClasses(() -> Rewriter.withoutRoomForGuards(code, copy.constants))) {
       throw new ProgramException(
           ProgramCode.shortName(name)

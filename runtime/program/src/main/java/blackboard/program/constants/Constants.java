@@ -1,5 +1,9 @@
 package blackboard.program.constants;
 
+import java.util.stream.Collector;
+import java.util.Spliterator;
+import java.util.Optional;
+import java.util.Iterator;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
@@ -59,6 +63,7 @@ public final class Constants {
     // An initializer that overflowed a task's stack would break its class until the next restart.
     MethodHandles.lookup().ensureInitialized(Views.class);
     MethodHandles.lookup().ensureInitialized(Mutators.class);
+    MethodHandles.lookup().ensureInitialized(GuardedCollector.class);
     var survey = new Survey(HIDDEN_PARTS.get(), classes, root);
     synchronized (bySetup) {
       bySetup.put(root, survey.changeable);
@@ -67,9 +72,12 @@ public final class Constants {
     return survey.types();
   }
 
-  /** Whether reading would change one of a setup's constants. No task may use them afterwards. */
-  public static boolean changeWhenRead(List<Class<?>> classes, Object root) {
-    return new Survey(HIDDEN_PARTS.get(), classes, root).hasMapInAccessOrder();
+  /**
+   * Why a task would change one of a setup's constants past every guard, if it would. No task may
+   * use them afterwards.
+   */
+  public static Optional<String> whyUnguardable(List<Class<?>> classes, Object root) {
+    return new Survey(HIDDEN_PARTS.get(), classes, root).whyUnguardable();
   }
 
   /** Notes what the JDK has built a function from, which no survey could find inside it. */
@@ -165,7 +173,21 @@ public final class Constants {
     return entries != null && containsJdkObject(map) ? Views.overEntries(entries) : entries;
   }
 
-  /** For a function whose result the JDK fills. */
+  @SuppressWarnings("unchecked")
+  Collector<?, ?, ?> guardCollector(Collector<?, ?, ?> collector) {
+    return new GuardedCollector((Collector<Object, Object, Object>) collector, this);
+  }
+
+  /** For a result that the JDK may step through. One with nothing left cannot change. */
+  void requireOwnSteps(@Nullable Object result) {
+    if (result == null || !containsJdkObject(result)) return;
+    if ((result instanceof Iterator<?> steps && steps.hasNext())
+        || (result instanceof Spliterator<?> parts && parts.getExactSizeIfKnown() != 0)) {
+      throw refusal();
+    }
+  }
+
+  /** For a function whose result the JDK fills or steps through. */
   Supplier<?> guardMaker(Supplier<?> maker) {
     return () -> requireOwn(maker.get());
   }

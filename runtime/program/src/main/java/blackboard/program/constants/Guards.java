@@ -7,6 +7,8 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import java.util.regex.Pattern;
+import java.lang.classfile.instruction.ReturnInstruction;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import java.lang.classfile.CodeBuilder;
@@ -33,6 +35,10 @@ import java.util.Set;
  */
 public final class Guards {
   static final ClassDesc OBJECTS = CD_Object.arrayType();
+  static final ClassDesc COLLECTOR = ClassDesc.of("java.util.stream.Collector");
+
+  private static final ClassDesc SET = ClassDesc.of("java.util.Set");
+  private static final Pattern STEPS = Pattern.compile("Ljava/util/\\w*(I|Spli)terator(\\$\\w+)?;");
 
   private static final DirectMethodHandleDesc LINK =
       ConstantDescs.ofCallsiteBootstrap(
@@ -40,6 +46,9 @@ public final class Guards {
 
   private final ProgramCode code;
   private final Set<ClassDesc> guarded;
+  private final boolean hasConstants;
+  private final String method;
+  private final ClassDesc result;
   private final int spare;
   private final CodeBuilder to;
   private final ArrayLiteral literal = new ArrayLiteral();
@@ -53,10 +62,14 @@ public final class Guards {
    * For one method.
    *
    * @param guarded the {@linkplain Survey#types types} of the program's constants
+   * @param result the type as which its caller gets its result
    * @param spare the first local variable that the method does not use
    */
   public Guards(
-      ProgramCode code, Set<ClassDesc> guarded, String method, int spare, CodeBuilder to) {
+      ProgramCode code, Set<ClassDesc> guarded, String method, ClassDesc result, int spare, CodeBuilder to) {
+    this.method = method;
+    this.result = result;
+    hasConstants = !guarded.isEmpty();
     this.code = code;
     // Every initializer has run before there are constants.
     this.guarded = method.equals(ConstantDescs.CLASS_INIT_NAME) ? Set.of() : guarded;
@@ -81,6 +94,16 @@ public final class Guards {
         to.loadConstant(check.type().asSymbol());
         ask("fitView", CD_Object, CD_Object, CD_Class);
       }
+      case ReturnInstruction _ when givesSteps(result, guarded) -> {
+        to.dup();
+        ask("requireOwnSteps", CD_void, CD_Object);
+      }
+      // The JDK's AbstractMap makes all its changes through this.
+      case ReturnInstruction _
+          when method.equals("entrySet") && result.equals(SET) && guarded.contains(SET) -> {
+        to.dup();
+        ask("guardEntries", CD_Object, CD_Object, CD_Object).checkcast(SET);
+      }
       case NewObjectInstruction _ -> unconstructed++;
       case InvokeInstruction invoked -> {
         if (invoked.name().equalsString(ConstantDescs.INIT_NAME) && unconstructed-- == 0) {
@@ -94,6 +117,11 @@ public final class Guards {
       default -> {}
     }
     plain.run();
+  }
+
+  /** Whether a result may be a constant iterator, which the JDK could step through unguarded. */
+  static boolean givesSteps(ClassDesc result, Set<ClassDesc> guarded) {
+    return guarded.contains(result) && STEPS.matcher(result.descriptorString()).matches();
   }
 
   private boolean isGuardedArray(TypeKind element) {
@@ -152,6 +180,8 @@ public final class Guards {
       }
     }
     plain.run();
+    // Also in an initializer, whose collectors the tasks will use.
+    if (hasConstants && call.givesJdkCollector()) ask("guardCollector", COLLECTOR, COLLECTOR);
     afterwards.forEach(Runnable::run);
   }
 

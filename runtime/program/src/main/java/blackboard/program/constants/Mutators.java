@@ -103,10 +103,10 @@ public final class Mutators {
     return changes(method, isStatic, slot) || (slot == 1 && method.name().equals("toArray"));
   }
 
-  /** Whether a call fills what its argument of this type makes. */
+  /** Whether a call fills or uses up what its argument of this type makes. */
   static boolean fillsResultOf(MemberRef method, ClassDesc function) {
     return switch (function.descriptorString()) {
-      case "Ljava/util/function/Supplier;" -> method.owner().equals("java/util/stream/Collectors");
+      case "Ljava/util/function/Supplier;" -> method.owner().equals("java/util/stream/StreamSupport");
       case "Ljava/util/function/IntFunction;" -> method.name().equals("toArray");
       default -> false;
     };

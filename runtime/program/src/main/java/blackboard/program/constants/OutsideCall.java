@@ -78,7 +78,10 @@ final class OutsideCall {
     if (makesTarget(type)) return Use.MAKES_TARGET;
     if (!guarded.contains(type)) return Use.READ;
     // Summary statistics and streams' builders are consumers, and change when they are called.
-    if (CONSUMER.matcher(type.descriptorString()).matches()) return Use.CHANGED;
+    if (CONSUMER.matcher(type.descriptorString()).matches()
+        || outside.stream().anyMatch(it -> it.name().equals("andThen"))) {
+      return Use.CHANGED;
+    }
     boolean isStatic = opcode == Opcode.INVOKESTATIC;
     int slot =
         firstSlot
@@ -95,6 +98,12 @@ final class OutsideCall {
 
   boolean givesEntries() {
     return Mutators.givesEntries(outside.getFirst().name());
+  }
+
+  /** Whether the result is a collector whose steps are the JDK's own. */
+  boolean givesJdkCollector() {
+    return result.equals(Guards.COLLECTOR)
+        && outside.getFirst().owner().equals("java/util/stream/Collectors");
   }
 
   /** Whether the result is a function, which may hide the operands inside the JDK. */

@@ -1,5 +1,6 @@
 package blackboard.program.constants;
 
+import java.lang.classfile.instruction.ReturnInstruction;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import java.lang.classfile.ClassBuilder;
@@ -37,7 +38,7 @@ public final class References {
           Kind.INTERFACE_VIRTUAL, Opcode.INVOKEINTERFACE,
           Kind.CONSTRUCTOR, Opcode.INVOKESPECIAL);
 
-  private record Lambda(MethodTypeDesc type, InvokeInstruction call) {}
+  private record Lambda(MethodTypeDesc type, ClassDesc result, InvokeInstruction call) {}
 
   private final ProgramCode code;
   private final Set<ClassDesc> guarded;
@@ -58,8 +59,10 @@ public final class References {
       return element;
     }
     Opcode opcode = OPCODES.get(target.kind());
+    ClassDesc result = ((MethodTypeDesc) made.bootstrapArgs().get(2)).returnType();
     if (opcode == null
-        || !new OutsideCall(code, guarded, MemberRef.of(target), opcode).needsGuard()) {
+        || !(Guards.givesSteps(result, guarded)
+            || new OutsideCall(code, guarded, MemberRef.of(target), opcode).needsGuard())) {
       return element;
     }
     // A static method must take what is captured as exactly that type.
@@ -74,6 +77,7 @@ public final class References {
         name,
         new Lambda(
             type,
+            result,
             InvokeInstruction.of(
                 opcode,
                 target.isOwnerInterface()
@@ -105,9 +109,10 @@ public final class References {
                 to.loadLocal(TypeKind.from(type), slots);
                 slots += TypeKind.from(type).slotSize();
               }
-              new Guards(code, guarded, name, slots, to)
-                  .write(lambda.call, () -> plain.accept(lambda.call, to));
-              to.return_(TypeKind.from(lambda.type.returnType()));
+              var guards = new Guards(code, guarded, name, lambda.result, slots, to);
+              guards.write(lambda.call, () -> plain.accept(lambda.call, to));
+              var end = ReturnInstruction.of(TypeKind.from(lambda.type.returnType()));
+              guards.write(end, () -> to.with(end));
             }));
   }
 }

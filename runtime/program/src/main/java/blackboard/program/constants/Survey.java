@@ -1,5 +1,11 @@
 package blackboard.program.constants;
 
+import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
+import java.util.function.IntConsumer;
+import java.util.stream.BaseStream;
+import java.util.regex.Pattern;
+import java.util.BitSet;
 import blackboard.program.budget.ProgramLoader;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
@@ -41,6 +47,10 @@ final class Survey {
         }
       };
 
+  /** These are local classes, which no program can name. */
+  private static final Pattern STREAMS_STATE =
+      Pattern.compile("java\\.util\\.stream\\.(Collectors|Gatherers)(\\$\\w+)*\\$\\d+[A-Z]\\w+");
+
   final List<Object> changeable = new ArrayList<>();
   private final IdentityHashMap<Object, List<Object>> hiddenParts;
   private final ArrayDeque<Found> unread = new ArrayDeque<>();
@@ -71,11 +81,41 @@ final class Survey {
     return types;
   }
 
-  /** Finding that out changes such a map, so this is only for a copy that no task will use. */
-  boolean hasMapInAccessOrder() {
+  /** Finding that out may change a map, so this is only for a copy that no task will use. */
+  Optional<String> whyUnguardable() {
     return ofProgram.stream()
-        .anyMatch(it ->
-            it instanceof Map<?, ?> map && !JdkObjects.isFromScratch(map) && isInAccessOrder(map));
+        .filter(it -> !JdkObjects.isFromScratch(it))
+        .flatMap(it -> whyUnguardable(it).stream())
+        .min(String::compareTo);
+  }
+
+  private Optional<String> whyUnguardable(Object object) {
+    if (object instanceof Map<?, ?> map && isInAccessOrder(map)) {
+      return Optional.of(
+          "a LinkedHashMap in access order outlives the tasks, and each get would change it;"
+              + " use the order of insertion, or make the map inside the rule");
+    }
+    String what;
+    if (object instanceof BaseStream<?, ?>) {
+      what = "a stream";
+    } else if (STREAMS_STATE.matcher(object.getClass().getName()).matches()) {
+      what = "the state of a collector or a gatherer";
+    } else if (isConsumer(object)
+        && hiddenParts.getOrDefault(object, List.of()).stream()
+            .anyMatch(part -> isConsumer(part) && JdkObjects.canChange(part))) {
+      what = "a consumer that fills statistics or a builder";
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(
+        what + " outlives the tasks, and each use would change it; make it inside the rule");
+  }
+
+  private static boolean isConsumer(Object object) {
+    return object instanceof Consumer
+        || object instanceof IntConsumer
+        || object instanceof LongConsumer
+        || object instanceof DoubleConsumer;
   }
 
   /** No method tells, and the map may lie behind an unmodifiable view. */
@@ -130,6 +170,10 @@ final class Survey {
       case Collection<?> items -> items.forEach(action);
       case Map<?, ?> map -> map.forEach((key, value) -> Arrays.asList(key, value).forEach(action));
       case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue()).forEach(action);
+      // The first copy trims the original, which size() would show.
+      case BitSet bits -> {
+        var _ = bits.clone();
+      }
       case Optional<?> optional -> optional.ifPresent(action);
       case Buffer buffer when buffer.hasArray() -> action.accept(buffer.array());
       default -> {}

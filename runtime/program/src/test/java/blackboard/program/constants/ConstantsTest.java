@@ -64,6 +64,9 @@ class ConstantsTest {
         LongSummaryStatistics stats = new LongSummaryStatistics();
         RuntimeException failure = new IllegalStateException();
         Iterator<Long> turns = List.of(1L, 2L).iterator();
+        Spliterator<Long> parts = List.of(1L, 2L).spliterator();
+        Set<Map.Entry<Long, Long>> pairs = new HashSet<>(Set.of(Map.entry(1L, 1L)));
+        java.util.stream.Collector<Long, ?, List<Long>> intoList = Collectors.toCollection(() -> list);
         Comparator<Long> counting = counting(new int[1]);
         static Comparator<Long> counting(int[] n) { return Comparator.<Long, Integer>comparing(_ -> n[0]++).reversed(); }
         public String toString() {
@@ -90,6 +93,15 @@ class ConstantsTest {
       Stream.of(1L).forEach(c.log::add);
       Stream.of(1L).collect(Collectors.toCollection(() -> c.list));
       Stream.of(2L).collect(Collectors.toMap(x -> x, x -> x, (x, y) -> x, () -> c.map));
+      Stream.of(1L).collect(c.intoList);
+      Stream.of(1L).collect(Collectors.groupingBy(x -> x, () -> new TreeMap<>(c.lists), Collectors.toList()));
+      ((java.util.function.BiConsumer) Collectors.toList().accumulator()).accept(c.list, 1L);
+      ((java.util.function.BinaryOperator) Collectors.toList().combiner()).apply(c.list, c.collected);
+      c.stats.andThen((long _) -> {}).accept(1L);
+      Iterable<Long> all = () -> c.turns; all.forEach(_ -> {});
+      Iterable<Long> all = List.of(c.turns)::getFirst; all.forEach(_ -> {});
+      java.util.stream.StreamSupport.stream(() -> c.parts, 0, false).toList();
+      new AbstractMap<Long, Long>() { public Set<Entry<Long, Long>> entrySet() { return c.pairs; } }.clear();
       Stream.of(3L).collect(() -> c.set, Set::add, Set::addAll);
       var it = c.list.iterator(); it.next(); it.remove();
       var it = c.list.listIterator(); it.next(); it.set(5L);
@@ -300,6 +312,36 @@ class ConstantsTest {
     assertThatThrownBy(() -> Programs.loadToDeploy(changing, null))
         .hasMessageContaining("access order");
     assertThat(Programs.load(changing, null).rules()).as("a stored program").hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Stream.of(1L)",
+        "Collectors.<Long>reducing(Long::sum).supplier().get()",
+        "java.util.stream.Gatherers.windowFixed(2).initializer().get()",
+        "new LongSummaryStatistics().andThen((long _) -> {})"
+      })
+  void whatEachUseChangesInsideTheJdkCannotBeAConstant(String made) {
+    String body = "Objects.requireNonNull(it);";
+    byte[] own = Sources.rule(folder, "", "", "Object it = " + made + ";" + body);
+    byte[] shared = Sources.rule(folder, "", "Object it = " + made + ";", body);
+
+    assertThat(Programs.loadToDeploy(own, null).rules()).hasSize(1);
+    assertThatThrownBy(() -> Programs.loadToDeploy(shared, null))
+        .hasMessageContaining("each use would change it");
+  }
+
+  @Test
+  void aCollectorThatAnInitializerMadeFillsNoConstant() {
+    String members =
+        """
+        static final List<Long> LIST = new ArrayList<>();
+        static final java.util.stream.Collector<Long, ?, List<Long>> INTO = Collectors.toCollection(() -> LIST);
+        """;
+    Schema schema = Programs.load(Sources.rule(folder, members, "", "Stream.of(1L).collect(INTO);"), null);
+
+    assertThatThrownBy(() -> Sources.run(schema)).hasMessageContaining("outside the rule");
   }
 
   @Test
