@@ -101,6 +101,45 @@ public class Outages extends Lab {
   }
 
 
+  public static void main(String[] args) throws Exception {
+      Space space = Blackboard.connect(args[0]).space("s");
+      for (int i = 0; i < 30; i++) space.take(Match.of(Job.class).where(Job::lane, 0L));
+      say("ready");
+      System.in.read();
+      var taken = space.async().take(Match.of(Job.class).where(Job::lane, 0L));
+      say("sent");
+      say("got " + taken.join());
+    }
+  }
+
+  static boolean deadTaker() throws Exception {
+    Space space = jobs(1);
+    for (int round = 0; round < 3; round++) {
+      Process taker = spawn(jvm("128m", Taker.class, everyone));
+      BufferedReader lines = taker.inputReader();
+      if (!"ready".equals(lines.readLine())) throw new IllegalStateException("no taker");
+      space.write(new Job(0, round));
+      signal("STOP", nodes.get(0));
+      taker.getOutputStream().close();
+      lines.readLine();
+      Thread.sleep(60);
+      signal("STOP", taker);
+      signal("CONT", nodes.get(0));
+      Thread.sleep(500);
+      taker.toHandle().destroyForcibly();
+      if (lines.readLine() != null) throw new IllegalStateException("the take returned");
+      // A count waits until the partition has given up on the taker.
+      space.count(Match.of(Job.class));
+      if (!CONTROL) space.inDoubt(10).tuples().forEach(it -> space.returnInDoubt(it.id()));
+      if (space.take(Match.of(Job.class), seconds(5)).isEmpty()) {
+        say("the take never returned, and the job is gone");
+        return true;
+      }
+    }
+    return false;
+  }
+
+
   static boolean takeAtLostPartition() throws Exception {
     Space space = jobs(5);
     space.write(LongStream.range(0, 160_000).mapToObj(i -> new Job(i % LANES, i)).toList());
@@ -150,11 +189,7 @@ public class Outages extends Lab {
   public static void main(String[] args) {
     judge(
         300,
-        Map.<String, Callable<Boolean>>of(
-                "deadTaker",
-                Outages::deadTaker,
-                "takeAtLostPartition",
-                Outages::takeAtLostPartition)
+        Map.<String, Callable<Boolean>>of("deadTaker", Outages::deadTaker)
             .get(System.getProperty("case")));
   }
 }

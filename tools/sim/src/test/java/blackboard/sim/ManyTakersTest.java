@@ -4,6 +4,10 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.InDoubt;
+import blackboard.client.AsyncSpace;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Leased;
@@ -108,6 +112,34 @@ class ManyTakersTest {
     for (int partition = 0; partition < 10; partition++)
       all.addAll(script.await(script.space.take(ANY, 1000, Duration.ZERO)));
     takes.forEach(it -> all.add(it.join().orElseThrow().tuple()));
+    assertThat(all).containsExactlyInAnyOrderElementsOf(jobs(1, 1001));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesLeaveALostPartitionAndWhatTheyTookThereReturnsOrIsListed(boolean takerDies) {
+    var script = new Script(5, 10, new Jobs());
+    script.await(script.space.write(jobs(1, 1001)));
+    var takers = new SimClients("takers", script.world, script.cluster);
+    AsyncSpace space = script.await(takers.operator().space(script.spec.name()));
+    List<CompletableFuture<List<Job>>> takes = new ArrayList<>();
+    List<SimNode> doomed = script.cluster.nodes().subList(3, 5);
+    for (int i = 0; i < 600; i++) {
+      takes.add(space.take(ANY, 1, Duration.ofSeconds(30)));
+      script.runFor(MILLIS / 4);
+      if (i == 400) doomed.forEach(SimNode::kill);
+    }
+    script.runFor(8 * SECONDS);
+    assertThat(takes).allMatch(it -> it.isDone() && it.join().size() == 1);
+
+    if (takerDies) takers.process.die(false);
+    doomed.forEach(SimNode::start);
+    script.runFor(30 * SECONDS);
+    List<InDoubt.Item> listed = script.await(script.space.inDoubt(AsyncSpace.MAX_PAGE)).tuples();
+    assertThat(listed.isEmpty()).isEqualTo(!takerDies);
+    var all = new ArrayList<Record>(script.readAll(Job.class));
+    listed.forEach(it -> all.add(it.tuple()));
+    takes.forEach(it -> all.addAll(it.join()));
     assertThat(all).containsExactlyInAnyOrderElementsOf(jobs(1, 1001));
   }
 

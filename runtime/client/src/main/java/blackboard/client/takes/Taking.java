@@ -4,6 +4,8 @@ import static blackboard.wire.space.TakeStep.NONE;
 import static blackboard.wire.space.TakeStep.UNFIT;
 import static blackboard.wire.space.TakeStep.WAIT;
 
+import blackboard.wire.FormatChange;
+import blackboard.client.context.ClientContext;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -107,6 +109,7 @@ final class Taking {
 
   private record Own(long number, long loggedMillis) implements Latest {}
 
+  private final ClientContext client;
   private final Partitions partitions;
   private final Reads reads;
   private final Hints hints;
@@ -141,6 +144,7 @@ final class Taking {
       Helpers helpers) {
     this.helpers = helpers;
     this.room = room;
+    this.client = space.client;
     this.partitions = space.partitions;
     this.reads = space.reads;
     this.hints = space.hints;
@@ -399,9 +403,8 @@ final class Taking {
         && order.search().order().isEmpty()) {
       lookElsewhereIfSilent(partition, awaited, elsewhere);
     }
-    // A tuple that was consumed there would be lost if the caller exited before it could go back.
-    // So only a lease leaves an attempt that may have had an effect.
-    if (order.leaseMillis() > 0) {
+    // The caller may exit before what was taken there can go back. It must then still be listed.
+    if (order.leaseMillis() > 0 || client.level().has(FormatChange.TUPLES_IN_DOUBT)) {
       helpers.giveBack.ifPresent(it ->
           Futures.then(
               elsewhere,

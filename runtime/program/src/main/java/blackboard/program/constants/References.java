@@ -1,5 +1,6 @@
 package blackboard.program.constants;
 
+import java.util.ArrayList;
 import java.lang.classfile.instruction.ReturnInstruction;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
@@ -66,11 +67,11 @@ public final class References {
       return element;
     }
     // A static method must take what is captured as exactly that type.
-    MethodTypeDesc type =
-        target
-            .invocationType()
-            .dropParameterTypes(0, made.typeSymbol().parameterCount())
-            .insertParameterTypes(0, made.typeSymbol().parameterArray());
+    var parameters = new ArrayList<>(made.typeSymbol().parameterList());
+    target.invocationType().parameterList().stream()
+        .skip(parameters.size())
+        .forEach(parameters::add);
+    var type = MethodTypeDesc.of(target.invocationType().returnType(), parameters);
     String name = "lambda$guarded$" + lambdas.size();
     var called = MethodTypeDesc.ofDescriptor(target.lookupDescriptor());
     lambdas.put(

@@ -99,6 +99,8 @@ class ConstantsTest {
       ((java.util.function.BinaryOperator) Collectors.toList().combiner()).apply(c.list, c.collected);
       c.stats.andThen((long _) -> {}).accept(1L);
       Iterable<Long> all = () -> c.turns; all.forEach(_ -> {});
+      Iterable<Long> all = () -> SHARED.turns; if (j.id() > 0) all.forEach(_ -> {});
+      Stream.of(1L).collect(Stream.<java.util.stream.Collector<Long, ?, List<Long>>>generate(Collectors::toList).map(it -> Collectors.groupingBy((Long x) -> x, () -> new TreeMap<>(c.lists), it)).findFirst().get());
       Iterable<Long> all = List.of(c.turns)::getFirst; all.forEach(_ -> {});
       java.util.stream.StreamSupport.stream(() -> c.parts, 0, false).toList();
       new AbstractMap<Long, Long>() { public Set<Entry<Long, Long>> entrySet() { return c.pairs; } }.clear();
