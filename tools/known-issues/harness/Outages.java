@@ -5,13 +5,9 @@ import java.util.*;
 import java.util.concurrent.*;
 import java.util.stream.*;
 
-/** Cases in which a client dies or a partition stops. The property "case" chooses one. */
+/** A client that dies in the middle of a take. */
 public class Outages extends Lab {
   record Job(long lane, long id) {}
-
-  record Account(long id, int euros) {}
-
-  record Convert(long id) {}
 
   static final int LANES = 16;
 
@@ -37,28 +33,6 @@ public class Outages extends Lab {
     deploy("record Job(long lane, long id) {}", "r.bag(Job.class, r.ranged(16), Job::lane);");
     healthy();
     return cluster.space("s");
-  }
-
-  /**
-   * The lanes whose partitions still take a write. Some must, and unless this is the control, some
-   * must not.
-   */
-  static List<Long> liveLanes(Space space) {
-    var tries =
-        LongStream.range(0, LANES)
-            .mapToObj(
-                lane ->
-                    space
-                        .within(seconds(6))
-                        .async()
-                        .write(new Job(lane, -1))
-                        .handle((_, e) -> e == null ? lane : -1))
-            .toList();
-    var live = tries.stream().map(CompletableFuture::join).filter(it -> it >= 0).toList();
-    say("live partitions: " + live);
-    if (live.isEmpty() || (!CONTROL && live.size() == LANES))
-      throw new IllegalStateException("no partial outage");
-    return live;
   }
 
   public static class Taker {
@@ -101,95 +75,7 @@ public class Outages extends Lab {
   }
 
 
-  public static void main(String[] args) throws Exception {
-      Space space = Blackboard.connect(args[0]).space("s");
-      for (int i = 0; i < 30; i++) space.take(Match.of(Job.class).where(Job::lane, 0L));
-      say("ready");
-      System.in.read();
-      var taken = space.async().take(Match.of(Job.class).where(Job::lane, 0L));
-      say("sent");
-      say("got " + taken.join());
-    }
-  }
-
-  static boolean deadTaker() throws Exception {
-    Space space = jobs(1);
-    for (int round = 0; round < 3; round++) {
-      Process taker = spawn(jvm("128m", Taker.class, everyone));
-      BufferedReader lines = taker.inputReader();
-      if (!"ready".equals(lines.readLine())) throw new IllegalStateException("no taker");
-      space.write(new Job(0, round));
-      signal("STOP", nodes.get(0));
-      taker.getOutputStream().close();
-      lines.readLine();
-      Thread.sleep(60);
-      signal("STOP", taker);
-      signal("CONT", nodes.get(0));
-      Thread.sleep(500);
-      taker.toHandle().destroyForcibly();
-      if (lines.readLine() != null) throw new IllegalStateException("the take returned");
-      // A count waits until the partition has given up on the taker.
-      space.count(Match.of(Job.class));
-      if (!CONTROL) space.inDoubt(10).tuples().forEach(it -> space.returnInDoubt(it.id()));
-      if (space.take(Match.of(Job.class), seconds(5)).isEmpty()) {
-        say("the take never returned, and the job is gone");
-        return true;
-      }
-    }
-    return false;
-  }
-
-
-  static boolean takeAtLostPartition() throws Exception {
-    Space space = jobs(5);
-    space.write(LongStream.range(0, 160_000).mapToObj(i -> new Job(i % LANES, i)).toList());
-    var failures = new ConcurrentLinkedQueue<String>();
-    long end = System.nanoTime() + 4_000_000_000L;
-    var takers =
-        IntStream.range(0, 48)
-            .mapToObj(
-                _ ->
-                    Thread.ofPlatform()
-                        .start(
-                            () -> {
-                              for (int i = 0; i < 1000 && System.nanoTime() < end; i++) {
-                                long began = System.nanoTime();
-                                try {
-                                  space
-                                      .within(seconds(5))
-                                      .take(Match.of(Job.class), seconds(15))
-                                      .orElseThrow();
-                                } catch (BlackboardException | NoSuchElementException e) {
-                                  failures.add(
-                                      "after "
-                                          + (System.nanoTime() - began) / 1_000_000
-                                          + " ms: "
-                                          + e);
-                                }
-                              }
-                            }))
-            .toList();
-    Thread.sleep(1500);
-    if (!CONTROL) {
-      nodes.get(3).destroyForcibly();
-      kill(4);
-    }
-    for (Thread taker : takers) taker.join();
-    space
-        .take(Match.of(Job.class).where(Job::lane, liveLanes(space).getFirst()))
-        .filter(it -> it.id() >= 0)
-        .orElseThrow();
-    say(
-        failures.size()
-            + " of 48 takers got nothing, while live partitions had jobs; "
-            + failures.peek());
-    return !failures.isEmpty();
-  }
-
   public static void main(String[] args) {
-    judge(
-        300,
-        Map.<String, Callable<Boolean>>of("deadTaker", Outages::deadTaker)
-            .get(System.getProperty("case")));
+    judge(300, Outages::deadTaker);
   }
 }

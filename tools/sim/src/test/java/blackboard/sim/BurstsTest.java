@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
@@ -74,6 +75,20 @@ class BurstsTest {
     script.leader(script.partition(1)).kill();
     writes.addAll(offer(script, 2, 100, false));
     script.await(Futures.all(writes));
+  }
+
+  @Test
+  void aWriteKeepsItsPlaceWhileItsServerCannotSeeTheCaller() {
+    Script script = slow(FormatLevel.NEWEST, false);
+    List<CompletableFuture<Saved>> burst = offer(script, JOBS, 20, false);
+    var isUnseen = new AtomicBoolean(true);
+    var write = script.space.until(() -> false, isUnseen::get).write(new Job(1, 1));
+    script.await(Futures.ended(burst));
+    script.runFor(1000 * MILLIS);
+    assertThat(write).isNotDone();
+
+    isUnseen.set(false);
+    script.await(write);
   }
 
   record Order(long key) {}

@@ -15,6 +15,15 @@ public final class CallerUnseen extends RuntimeException {
     super(MESSAGE, null, false, false);
   }
 
+  /** For code that sends no copy, to which a caller who is unseen still waits. */
+  static boolean isSurely(BooleanSupplier givenUp) {
+    try {
+      return givenUp.getAsBoolean();
+    } catch (CallerUnseen _) {
+      return false;
+    }
+  }
+
   /** Tells whether a caller has given up, or else throws this. */
   public static BooleanSupplier or(BooleanSupplier isInDoubt, BooleanSupplier hasGivenUp) {
     return () -> {

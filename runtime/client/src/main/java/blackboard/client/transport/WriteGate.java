@@ -125,7 +125,7 @@ public final class WriteGate {
       if (line.waiting.isEmpty()) continue;
       Write head = line.waiting.getFirst();
       // Its sender finds that it was given up, and sends nothing.
-      boolean isVoid = head.isGivenUp.getAsBoolean();
+      boolean isVoid = CallerUnseen.isSurely(head.isGivenUp);
       if (isVoid || head.hasRoom()) {
         head.triggers.forEach((each, count) -> each.pass(head, isVoid ? 0 : count));
         toLookAt.addAll(head.triggers.keySet());
