@@ -195,7 +195,14 @@ final class Rewriter {
     boolean watched = roomy && (smallHeap || body.codeLength() < COMPILED_METHOD_BYTES);
     Predicate<CodeElement> mayHoard = new Hoarding(code, smallHeap).in(body);
     var passed = new HashSet<Label>();
-    var guards = new Guards(code, guarded, method.methodName().stringValue(), method.methodTypeSymbol().returnType(), body.maxLocals(), to);
+    var guards =
+        new Guards(
+            code,
+            guarded,
+            method.methodName().stringValue(),
+            method.methodTypeSymbol().returnType(),
+            body.maxLocals(),
+            to);
     Instruction previous = null;
     for (CodeElement element : body) {
       // A debugger stops at this check, so it must lie within the scopes of the parameters.

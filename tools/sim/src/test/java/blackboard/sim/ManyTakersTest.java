@@ -4,12 +4,10 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.client.InDoubt;
-import blackboard.client.AsyncSpace;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.InDoubt;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import java.time.Duration;
@@ -20,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("SameNameButDifferent") // A client's own record has the program's name.
 class ManyTakersTest {

@@ -7,8 +7,6 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
-import java.util.regex.Pattern;
-import java.lang.classfile.instruction.ReturnInstruction;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import java.lang.classfile.CodeBuilder;
@@ -19,6 +17,7 @@ import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -28,6 +27,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Writes one method's instructions, with a question to {@link Constants} wherever one could change
@@ -66,7 +66,12 @@ public final class Guards {
    * @param spare the first local variable that the method does not use
    */
   public Guards(
-      ProgramCode code, Set<ClassDesc> guarded, String method, ClassDesc result, int spare, CodeBuilder to) {
+      ProgramCode code,
+      Set<ClassDesc> guarded,
+      String method,
+      ClassDesc result,
+      int spare,
+      CodeBuilder to) {
     this.method = method;
     this.result = result;
     hasConstants = !guarded.isEmpty();

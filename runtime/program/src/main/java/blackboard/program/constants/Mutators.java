@@ -106,7 +106,8 @@ public final class Mutators {
   /** Whether a call fills or uses up what its argument of this type makes. */
   static boolean fillsResultOf(MemberRef method, ClassDesc function) {
     return switch (function.descriptorString()) {
-      case "Ljava/util/function/Supplier;" -> method.owner().equals("java/util/stream/StreamSupport");
+      case "Ljava/util/function/Supplier;" ->
+          method.owner().equals("java/util/stream/StreamSupport");
       case "Ljava/util/function/IntFunction;" -> method.name().equals("toArray");
       default -> false;
     };

@@ -1,11 +1,5 @@
 package blackboard.program.constants;
 
-import java.util.function.DoubleConsumer;
-import java.util.function.LongConsumer;
-import java.util.function.IntConsumer;
-import java.util.stream.BaseStream;
-import java.util.regex.Pattern;
-import java.util.BitSet;
 import blackboard.program.budget.ProgramLoader;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
@@ -14,6 +8,7 @@ import java.nio.Buffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,6 +21,11 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.BaseStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the changeable objects that a program's initializers and {@code define} have left. */

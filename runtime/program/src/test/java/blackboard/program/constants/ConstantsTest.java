@@ -341,7 +341,8 @@ class ConstantsTest {
         static final List<Long> LIST = new ArrayList<>();
         static final java.util.stream.Collector<Long, ?, List<Long>> INTO = Collectors.toCollection(() -> LIST);
         """;
-    Schema schema = Programs.load(Sources.rule(folder, members, "", "Stream.of(1L).collect(INTO);"), null);
+    Schema schema =
+        Programs.load(Sources.rule(folder, members, "", "Stream.of(1L).collect(INTO);"), null);
 
     assertThatThrownBy(() -> Sources.run(schema)).hasMessageContaining("outside the rule");
   }
