@@ -49,6 +49,13 @@ public interface InPlace<R> {
 
     /** The same for {@code count} elements, from the one at {@code first}. */
     void copyTo(int first, int[] into, int count);
+
+    /** The same, to {@code into[at]} onwards. */
+    default void copyInto(int first, int[] into, int at, int count) {
+      int[] piece = new int[count];
+      copyTo(first, piece, count);
+      System.arraycopy(piece, 0, into, at, count);
+    }
   }
 
   /** A stored {@code long[]}. */

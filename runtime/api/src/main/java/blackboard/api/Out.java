@@ -1,6 +1,7 @@
 package blackboard.api;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** Where a task's outputs go. They all appear when it commits, or none does. */
 public interface Out {
@@ -40,6 +41,37 @@ public interface Out {
     int[] array = new int[scratchLength(leastLength)];
     Arrays.fill(array, value);
     return array;
+  }
+
+  /**
+   * Runs the parts, with the same result as if each followed the one before. If some fail, the
+   * others still run, and then the first failure is thrown.
+   *
+   * <p>A node gives parts to its idle cores if none of them can reach anything that another could
+   * change. They may have their own arrays and objects of the program's classes. They may share
+   * strings, boxes, enums, {@link ReadOnlyInts}, and any {@link List#of} or object with only final
+   * fields that holds such things. If a part can reach anything else, such as an {@code ArrayList}
+   * or this {@code Out}, they all run on the task's own thread. A part should take 0.1 ms or more.
+   */
+  default void inParts(List<? extends Part> parts) {
+    Throwable first = null;
+    for (Part part : List.<Part>copyOf(parts)) {
+      try {
+        part.run();
+      } catch (VirtualMachineError limit) {
+        throw limit;
+      } catch (Throwable failure) {
+        first = first == null ? failure : first;
+      }
+    }
+    if (first != null) {
+      Out.<RuntimeException>rethrow(first);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void rethrow(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   /**

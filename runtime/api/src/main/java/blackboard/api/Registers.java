@@ -95,15 +95,16 @@ final class Registers {
       int[] ats,
       int height,
       int width,
-      int[] rows,
+      int[] leftRows,
       int[] lefts,
+      int[] rightRows,
       int[] rights,
       int terms) {
     for (int first = 0; first < terms; first += CACHED_TERMS) {
       int end = Math.min(first + CACHED_TERMS, terms);
       for (int i = 0; i < height; i += 4) {
         for (int j = 0; j < width; j += 2 * INTS) {
-          minPlusFourRows(into, ats, i, j, rows, lefts, rights, first, end);
+          minPlusFourRows(into, ats, i, j, leftRows, lefts, rightRows, rights, first, end);
         }
       }
     }
@@ -114,8 +115,9 @@ final class Registers {
       int[] ats,
       int i,
       int j,
-      int[] rows,
+      int[] leftRows,
       int[] lefts,
+      int[] rightRows,
       int[] rights,
       int first,
       int end) {
@@ -128,19 +130,19 @@ final class Registers {
     IntVector d0 = IntVector.fromArray(INT, into, ats[i + 3] + j);
     IntVector d1 = IntVector.fromArray(INT, into, ats[i + 3] + j + INTS);
     for (int k = first; k < end; k++) {
-      IntVector one = IntVector.fromArray(INT, rows, rights[k] + j);
-      IntVector other = IntVector.fromArray(INT, rows, rights[k] + j + INTS);
+      IntVector one = IntVector.fromArray(INT, rightRows, rights[k] + j);
+      IntVector other = IntVector.fromArray(INT, rightRows, rights[k] + j + INTS);
       int left = lefts[k] + i;
-      IntVector addend = IntVector.broadcast(INT, rows[left]);
+      IntVector addend = IntVector.broadcast(INT, leftRows[left]);
       a0 = one.add(addend).lanewise(UMIN, a0);
       a1 = other.add(addend).lanewise(UMIN, a1);
-      addend = IntVector.broadcast(INT, rows[left + 1]);
+      addend = IntVector.broadcast(INT, leftRows[left + 1]);
       b0 = one.add(addend).lanewise(UMIN, b0);
       b1 = other.add(addend).lanewise(UMIN, b1);
-      addend = IntVector.broadcast(INT, rows[left + 2]);
+      addend = IntVector.broadcast(INT, leftRows[left + 2]);
       c0 = one.add(addend).lanewise(UMIN, c0);
       c1 = other.add(addend).lanewise(UMIN, c1);
-      addend = IntVector.broadcast(INT, rows[left + 3]);
+      addend = IntVector.broadcast(INT, leftRows[left + 3]);
       d0 = one.add(addend).lanewise(UMIN, d0);
       d1 = other.add(addend).lanewise(UMIN, d1);
     }

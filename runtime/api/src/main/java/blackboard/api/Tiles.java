@@ -32,7 +32,7 @@ final class Tiles {
     this.inRegisters = inRegisters;
   }
 
-  void multiply(int[] rows, int[] lefts, int[] rights, int terms) {
+  void multiply(int[] leftRows, int[] lefts, int[] rightRows, int[] rights, int terms) {
     int most = Math.min(terms, BLOCK_TERMS);
     int[][] left = new int[Math.ceilDiv(height, HEIGHT)][most * HEIGHT];
     int widest = Math.min(width, BLOCK_COLUMNS);
@@ -41,15 +41,15 @@ final class Tiles {
     for (int first = 0; first < terms; first += BLOCK_TERMS) {
       int depth = Math.min(BLOCK_TERMS, terms - first);
       for (int k = 0; k < depth; k++) {
-        deal(rows, lefts[first + k], height, left, k, HEIGHT);
+        deal(leftRows, lefts[first + k], height, left, k, HEIGHT);
       }
       for (int j = 0; j < width; j += BLOCK_COLUMNS) {
         int columns = Math.min(BLOCK_COLUMNS, width - j);
         for (int k = 0; k < depth; k++) {
           if (inRegisters) {
-            deal(rows, rights[first + k] + j, columns, right, k, WIDTH);
+            deal(rightRows, rights[first + k] + j, columns, right, k, WIDTH);
           } else {
-            System.arraycopy(rows, rights[first + k] + j, right[k], 0, columns);
+            System.arraycopy(rightRows, rights[first + k] + j, right[k], 0, columns);
           }
         }
         for (int i = 0; i < height; i += HEIGHT) {

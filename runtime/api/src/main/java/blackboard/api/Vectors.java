@@ -69,6 +69,33 @@ public final class Vectors {
       int[] lefts,
       int[] rights,
       int terms) {
+    multiply(into, ats, height, width, rows, lefts, rows, rights, terms);
+  }
+
+  /** The same for factors in two arrays, which {@code lefts} and {@code rights} point into. */
+  public static void minPlusProduct(
+      int[] into,
+      int[] ats,
+      int height,
+      int width,
+      ReadOnlyInts left,
+      int[] lefts,
+      ReadOnlyInts right,
+      int[] rights,
+      int terms) {
+    multiply(into, ats, height, width, left.elements(), lefts, right.elements(), rights, terms);
+  }
+
+  private static void multiply(
+      int[] into,
+      int[] ats,
+      int height,
+      int width,
+      int[] left,
+      int[] lefts,
+      int[] right,
+      int[] rights,
+      int terms) {
     checkRows(into.length, ats, height, width, -width);
     for (int i = 1; i < height; i++) {
       if (ats[i] - ats[i - 1] < width) {
@@ -77,13 +104,13 @@ public final class Vectors {
                 .formatted(ats[i], ats[i - 1]));
       }
     }
-    checkRows(rows.length, lefts, terms, height, -height);
-    checkRows(rows.length, rights, terms, width, -width);
-    if (IN_REGISTERS && into != rows && Registers.isSmallBlock(height, width)) {
-      Registers.minPlusBlock(into, ats, height, width, rows, lefts, rights, terms);
+    checkRows(left.length, lefts, terms, height, -height);
+    checkRows(right.length, rights, terms, width, -width);
+    if (IN_REGISTERS && into != left && into != right && Registers.isSmallBlock(height, width)) {
+      Registers.minPlusBlock(into, ats, height, width, left, lefts, right, rights, terms);
       return;
     }
-    new Tiles(into, ats, height, width, IN_REGISTERS).multiply(rows, lefts, rights, terms);
+    new Tiles(into, ats, height, width, IN_REGISTERS).multiply(left, lefts, right, rights, terms);
   }
 
   /**

@@ -54,12 +54,12 @@ final class Additions {
     return 0;
   }
 
-  /** Brings a copy of some stored elements up to date. */
-  void applyTo(int[] copy, int first, int count) {
+  /** Brings a copy of some stored elements up to date, which starts at {@code copy[start]}. */
+  void applyTo(int[] copy, int start, int first, int count) {
     for (int at = search(first); at < size && stretches[at] < first + count; at += 3) {
       int amount = stretches[at + 2];
-      int to = Math.min(stretches[at + 1] - first, count);
-      for (int i = Math.max(stretches[at] - first, 0); i < to; i++) {
+      int to = start + Math.min(stretches[at + 1] - first, count);
+      for (int i = start + Math.max(stretches[at] - first, 0); i < to; i++) {
         copy[i] += amount;
       }
     }

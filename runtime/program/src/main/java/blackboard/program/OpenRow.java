@@ -106,6 +106,11 @@ public final class OpenRow implements InPlace<Object> {
     return arrays.get(place);
   }
 
+  /** Whether several threads may read an array at once, while none changes it. */
+  public static boolean isSafeToShare(Ints array) {
+    return array instanceof Words;
+  }
+
   /** Whether an earlier program packed an array that this one may want in place. */
   public boolean hasStrayPacked() {
     return outline.hasStrayPacked();
@@ -166,7 +171,7 @@ public final class OpenRow implements InPlace<Object> {
     /** An array has these or marks, and never both. */
     private @Nullable Additions additions;
 
-    private @Nullable IntBuffer view;
+    private volatile @Nullable IntBuffer view;
 
     Words(int start, int count) {
       this.start = start;
@@ -236,17 +241,24 @@ public final class OpenRow implements InPlace<Object> {
 
     @Override
     public void copyTo(int first, int[] into, int length) {
+      copyInto(first, into, 0, length);
+    }
+
+    @Override
+    public void copyInto(int first, int[] into, int at, int length) {
       checkOpen();
       Objects.checkFromIndexSize(first, length, count);
-      if (view == null) {
-        view =
+      IntBuffer ints = view;
+      if (ints == null) {
+        ints =
             ByteBuffer.wrap(bytes, start, count * Integer.BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asIntBuffer();
+        view = ints;
       }
-      view.get(first, into, 0, length);
+      ints.get(first, into, at, length);
       if (additions != null) {
-        additions.applyTo(into, first, length);
+        additions.applyTo(into, at, first, length);
         return;
       }
       int end = Math.min(marks.length, Math.ceilDiv(first + length, Long.SIZE));
@@ -254,7 +266,7 @@ public final class OpenRow implements InPlace<Object> {
         for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
           int index = i << 6 | Long.numberOfTrailingZeros(bits);
           if (index >= first && index - first < length) {
-            into[index - first] = newer[index];
+            into[at + index - first] = newer[index];
           }
         }
       }

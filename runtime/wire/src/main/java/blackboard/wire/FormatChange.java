@@ -68,6 +68,8 @@ public enum FormatChange {
 
   /** A task may eliminate in a whole matrix with one call. */
   ELIMINATION_KERNEL(7),
+  /** A task may run in parts, which share arrays that they only read. */
+  TASKS_IN_PARTS(7),
   /** A wait whose time is up is told its goal, and a repeat may keep that. */
   KEPT_GOALS(7),
 

@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
 /** On a cluster it makes a space, and drops it at the end. */
 @Command(
     name = "replay-top",
-    description = "Time a recorded top: on one thread, or with --cluster on real nodes.")
+    description = "Time a recorded top: in this process, or with --cluster on real nodes.")
 public final class TopReplayCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "What capture-top wrote.")
   private List<Path> files = List.of();
@@ -56,6 +56,12 @@ public final class TopReplayCommand implements Callable<Integer> {
       description = "On a cluster. The top gets 10 in 64. Default: ${DEFAULT-VALUE}.")
   private int partitions = 128;
 
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Without a cluster, the cores that a task may use. Default: ${DEFAULT-VALUE}.")
+  private int cores = 1;
+
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -63,6 +69,7 @@ public final class TopReplayCommand implements Callable<Integer> {
   public Integer call() {
     Flags.within("--rate", rate, 1, 100_000_000);
     Flags.within("--seconds", seconds, 1, 86_400);
+    Flags.within("--cores", cores, 1, 256);
     Recording recording = Recording.read(files);
     List<Recording.Run> runs = recording.runs();
     int size = updates == null ? runs.getLast().updates() : updates;
@@ -70,7 +77,7 @@ public final class TopReplayCommand implements Callable<Integer> {
       throw new BadInputException("the recording has no run of " + size + " updates");
     }
     PrintWriter out = command.commandLine().getOut();
-    var top = new ThreadReplay();
+    var top = new ThreadReplay(cores);
     top.load(recording);
     for (List<Recording.Run> series : recording.series()) {
       boolean chosen = series.getFirst().updates() == size;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import blackboard.api.Bag;
 import blackboard.api.InPlace;
 import blackboard.api.Out;
+import blackboard.api.Part;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.program.InputDef;
@@ -13,6 +14,8 @@ import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.ScratchArrays;
 import blackboard.program.TupleType;
+import blackboard.program.parts.Crew;
+import blackboard.program.parts.Parts;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Patch;
 import java.lang.management.ManagementFactory;
@@ -57,6 +60,9 @@ public class LocalSpace {
 
   /** The most ints that a task has borrowed as one array. */
   protected int longestScratch;
+
+  /** Who helps with a task's parts. */
+  protected Crew crew = Crew.NONE;
 
   /** The rows that the running task has in place. */
   private final Map<Row, OpenRow> open = new HashMap<>();
@@ -191,7 +197,7 @@ public class LocalSpace {
                     ? gathered
                     : new Key(new At(input.type(), at.key())))
             .toArray();
-    long began = THREADS.getCurrentThreadCpuTime();
+    long began = nanos();
     rule.body()
         .run(
             gathered.getFirst(),
@@ -206,6 +212,13 @@ public class LocalSpace {
               public int[] scratch(int leastLength, int value) {
                 longestScratch = Math.max(longestScratch, leastLength);
                 return ScratchArrays.current().filled(leastLength, value);
+              }
+
+              @Override
+              public void inParts(List<? extends Part> parts) {
+                if (!Parts.runWithHelp(parts, crew)) {
+                  Out.super.inParts(parts);
+                }
               }
 
               @Override
@@ -226,11 +239,16 @@ public class LocalSpace {
     Map<Row, byte[]> patches = new HashMap<>();
     open.values().removeIf(edited -> !edited.isChanged());
     open.forEach((row, edited) -> patches.put(row, edited.patch(FormatLevel.NEWEST)));
-    long took = THREADS.getCurrentThreadCpuTime() - began;
+    long took = nanos() - began;
     open.clear();
     ScratchArrays.current().reclaim();
     patches.forEach((row, patch) -> store(row, Patch.apply(requireNonNull(rows.get(row)), patch)));
     fired(gathered.getFirst(), took);
+  }
+
+  /** With helpers, the time that passes counts. */
+  private long nanos() {
+    return crew.equals(Crew.NONE) ? THREADS.getCurrentThreadCpuTime() : System.nanoTime();
   }
 
   private void store(Row row, Object tuple) {

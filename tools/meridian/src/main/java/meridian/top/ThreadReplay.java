@@ -12,7 +12,7 @@ import meridian.rules.Edit;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 
-/** Plays runs on one thread, and reports the processor time of each level's tasks. */
+/** Plays runs one task after the other, and reports the time of each level's tasks. */
 public final class ThreadReplay extends Top {
   private static final class Level {
     final Map<Long, Long> nanosByCell = new HashMap<>();
@@ -28,6 +28,13 @@ public final class ThreadReplay extends Top {
   }
 
   private final Map<Integer, Level> levels = new TreeMap<>();
+
+  /** With more than one core, it reports the time that passes, and not the processor's. */
+  public ThreadReplay(int cores) {
+    if (cores > 1) {
+      crew = new Helpers(cores - 1);
+    }
+  }
 
   public void measure(List<Recording.Run> runs, PrintWriter out) {
     levels.clear();

@@ -196,7 +196,7 @@ public final class Meridian extends MeridianProgram {
           }
           recount(
               Repair.run(
-                  waiting, shape, weight, clique, notes, mail.through(out), out::scratch, false),
+                  waiting, shape, weight, clique, notes, mail.through(out), Room.of(out), false),
               recounts,
               out);
         });
@@ -217,7 +217,7 @@ public final class Meridian extends MeridianProgram {
                     clique,
                     notes,
                     mail.through(out),
-                    out::scratch,
+                    Room.of(out),
                     true),
                 recounts,
                 out));

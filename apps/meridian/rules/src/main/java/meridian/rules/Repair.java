@@ -387,8 +387,12 @@ final class Repair {
     void accept(int from, int to);
   }
 
-  /** Lists the local ends of each edge and each child's entry that has changed. */
-  private void listChanges(Pairs pairs) {
+  private interface Shifted {
+    void accept(int child, long[] shifts);
+  }
+
+  /** Lists the local ends of each edge and each child's entry that has changed, unless shifted. */
+  private void listChanges(Pairs pairs, Shifted shifted) {
     changedEdges.forEach(ends -> pairs.accept(ends[0], ends[1]));
     Shape.Children children = shape.children();
     int[] vertices = children.vertices();
@@ -397,7 +401,7 @@ final class Repair {
       int first = children.start()[child];
       int columns = children.real()[child];
       if (change.hasShifts()) {
-        listShifts(change.entries(), vertices, first, columns, pairs);
+        shifted.accept(child, change.entries());
         continue;
       }
       int row = 0;
@@ -410,8 +414,10 @@ final class Repair {
     }
   }
 
-  private static void listShifts(
-      long[] shifts, int[] vertices, int first, int columns, Pairs pairs) {
+  private void listShifts(int child, long[] shifts, Pairs pairs) {
+    int[] vertices = shape.children().vertices();
+    int first = shape.children().start()[child];
+    int columns = shape.children().real()[child];
     int row = 0;
     for (long shift : shifts) {
       for (int entry = Shifts.first(shift), end = Shifts.end(shift); entry != end; entry++) {
@@ -425,7 +431,8 @@ final class Repair {
 
   private boolean[] stale() {
     boolean[] stale = new boolean[shape.vertices().length];
-    listChanges((from, to) -> stale[Math.min(from, to)] = true);
+    Pairs mark = (from, to) -> stale[Math.min(from, to)] = true;
+    listChanges(mark, (child, shifts) -> listShifts(child, shifts, mark));
     return stale;
   }
 
@@ -517,7 +524,7 @@ final class Repair {
       }
     }
     var wide = new WideRepair(shape, new WideRepair.Stored(edges, up, down, clique, below), room);
-    listChanges(wide::doubt);
+    listChanges(wide::doubt, wide::doubt);
     Optional<Edit.Retimed> entries = wide.run();
     entries.filter(some -> some.entries().length > 0).ifPresent(this::tellParent);
     return entries.isPresent();

@@ -2,6 +2,8 @@ package meridian.rules;
 
 import blackboard.api.InPlace;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Changes to an array of narrow {@link Times}. Neighbouring times share most of their routes, and
@@ -26,14 +28,46 @@ final class Shifts {
   private int end;
   private int amount;
 
-  /** Indexes must ascend. */
-  void add(int index, int by) {
-    if (index != end || by != amount || end - first == LONGEST) {
+  /** Stretches must ascend, and be no longer than a shift. */
+  void add(int index, int count, int by) {
+    if (by == 0) {
+      return;
+    }
+    if (index != end || by != amount || end - first + count > LONGEST) {
       close();
       first = index;
       amount = by;
     }
-    end = index + 1;
+    end = index + count;
+  }
+
+  /** Adds lists that each have some columns of the same rows, in the order of those columns. */
+  void addByRow(List<Shifts> lists, int firstRow, int endRow, IntUnaryOperator rowEnd) {
+    lists.forEach(Shifts::close);
+    Shifts[] some = lists.stream().filter(list -> list.size > 0).toArray(Shifts[]::new);
+    int[] taken = new int[some.length];
+    for (int row = firstRow; row < endRow; row++) {
+      int limit = rowEnd.applyAsInt(row);
+      for (int i = 0; i < some.length; i++) {
+        long[] list = some[i].shifts;
+        int at = taken[i];
+        for (; at < some[i].size && first(list[at]) < limit; at++) {
+          add(first(list[at]), end(list[at]) - first(list[at]), (int) list[at]);
+        }
+        taken[i] = at;
+      }
+    }
+  }
+
+  static long[] concat(List<Shifts> lists) {
+    lists.forEach(Shifts::close);
+    long[] all = new long[lists.stream().mapToInt(list -> list.size).sum()];
+    int at = 0;
+    for (Shifts list : lists) {
+      System.arraycopy(list.shifts, 0, all, at, list.size);
+      at += list.size;
+    }
+    return all;
   }
 
   private void close() {

@@ -4,110 +4,99 @@ import static meridian.rules.TileGrid.AREA;
 import static meridian.rules.TileGrid.NEVER;
 import static meridian.rules.TileGrid.SIDE;
 
-import blackboard.api.InPlace;
+import blackboard.api.ReadOnlyInts;
 import blackboard.api.Vectors;
 
-/**
- * Translates between one of a wide cell's stored arrays and its tiles, for one strip of rows at a
- * time. An own vertex's row has its arcs, and a boundary vertex's has its entries of the clique.
- */
+/** Translates between a wide cell's stored arrays and a few tiles that lie side by side. */
 final class StoredTiles {
-  private final InPlace.Ints stored;
-  private final Shifts shifts = new Shifts();
-  private final Shape.Arcs arcs;
+  private final StoredLayout layout;
   private final TileGrid grid;
-  private final int own;
-  private final int real;
-  private final int[] times;
-  private final int[] line;
-
-  /** The strips whose tiles have changed, and for each a bit and an amount for each time. */
-  private final int[] changedStrips;
-
-  private final long[][] changedBits;
-  private final int[][] amounts;
-  private int changedCount;
+  private final int[] spare = new int[AREA];
 
   /** Each time that was read or made, plus one, is joined into this. */
   int bitsSeen;
 
-  StoredTiles(Shape shape, TileGrid grid, InPlace.Ints stored, int[] times) {
-    this.stored = stored;
-    this.grid = grid;
-    this.times = times;
-    arcs = shape.arcs();
-    own = shape.own();
-    real = shape.real();
-    line = new int[grid.size()];
-    changedStrips = new int[grid.strips()];
-    changedBits = new long[grid.strips()][];
-    amounts = new int[grid.strips()][];
+  /** How the tiles of one strip of rows have changed, until that is listed. */
+  static final class Changes {
+    private final int[] strips;
+    private final int[][] amounts;
+
+    /** A bit for each amount that differs from the one before. */
+    private final long[][] steps;
+
+    private int count;
+
+    Changes(int mostTiles) {
+      strips = new int[mostTiles];
+      amounts = new int[mostTiles][];
+      steps = new long[mostTiles][];
+    }
   }
 
-  /** Reads a strip's rows. The tile for the columns of strip s starts at {@code at[s] + offset}. */
-  void read(int rows, int[] at, int offset) {
-    for (int v = grid.first(rows); v < grid.end(rows); v++) {
-      int count = v < own ? arcs.count(v) : real - own;
-      stored.copyTo(startOf(v), line, count);
-      bitsSeen |= widen(line, count);
-      int rowAt = offset + grid.lane(v) * SIDE;
-      for (int j = 0; j < count; ) {
-        int column = column(v, j);
-        int strip = grid.strip(column);
-        int length = Math.min(grid.end(strip) - column, count - j);
-        int place = at[strip] + rowAt + grid.lane(column);
-        if (column(v, j + length - 1) == column + length - 1) {
-          System.arraycopy(line, j, times, place, length);
-          j += length;
-        } else {
-          j = scatter(arcs.headAt()[v], j, count, grid.end(strip), place - column);
+  StoredTiles(StoredLayout layout) {
+    this.layout = layout;
+    grid = layout.grid();
+  }
+
+  /**
+   * Reads a strip's rows from one strip of columns up to another. Strip s goes to {@code tiles[s %
+   * tiles.length]} from {@code at}, which must have -1 wherever nothing is stored.
+   */
+  void read(ReadOnlyInts stored, int rows, int firstStrip, int endStrip, int[][] tiles, int at) {
+    for (int v = grid.first(rows), rowAt = at; v < grid.end(rows); v++, rowAt += SIDE) {
+      int first = layout.index(v, firstStrip);
+      for (int strip = firstStrip, slot = strip % tiles.length; strip < endStrip; strip++) {
+        int end = layout.index(v, strip + 1);
+        if (first < end) {
+          readPiece(stored, v, first, end, tiles[slot], rowAt);
         }
+        first = end;
+        slot = slot + 1 == tiles.length ? 0 : slot + 1;
       }
     }
-  }
-
-  /** Places the arcs whose heads come before {@code end}, and returns the next. */
-  private int scatter(int firstHead, int first, int count, int end, int offset) {
-    int[] heads = arcs.heads();
-    int j = first;
-    for (; j < count && heads[firstHead + j] < end; j++) {
-      times[offset + heads[firstHead + j]] = line[j];
+    for (int strip = firstStrip; strip < endStrip; strip++) {
+      bitsSeen |= widen(tiles[strip % tiles.length], at);
     }
-    return j;
   }
 
-  private int startOf(int vertex) {
-    return vertex < own ? arcs.start()[vertex] : (vertex - own) * (real - own);
-  }
-
-  private int column(int vertex, int index) {
-    return vertex < own ? arcs.heads()[arcs.headAt()[vertex] + index] : own + index;
+  private void readPiece(ReadOnlyInts stored, int v, int first, int end, int[] tile, int rowAt) {
+    if (layout.isGapless(v, first, end)) {
+      stored.copyInto(first, tile, rowAt + layout.lane(v, first, end), end - first);
+      return;
+    }
+    stored.copyInto(first, spare, 0, end - first);
+    for (int index = first; index < end; index++) {
+      tile[rowAt + grid.lane(layout.column(v, index))] = spare[index - first];
+    }
   }
 
   /** Puts {@code NEVER} for -1. */
-  private static int widen(int[] line, int count) {
+  private static int widen(int[] times, int first) {
     int seen = 0;
-    for (int j = 0; j < count; j++) {
-      seen |= line[j] + 1;
-      line[j] &= NEVER;
+    for (int at = first; at < first + AREA; at++) {
+      seen |= times[at] + 1;
+      times[at] &= NEVER;
     }
     return seen;
   }
 
   /** Notes how the next tile has changed, and returns a bit for each row of it that has. */
-  int compare(int columns, int[] old, int[] fresh) {
+  int compare(int columns, int[] old, int[] fresh, Changes changes) {
     long[] bits = Vectors.differences(old, fresh, AREA);
     int rows = 0;
     for (int row = 0; row < SIDE; row++) {
       rows |= (lanesIn(bits, row) == 0 ? 0 : 1) << row;
     }
     if (rows != 0) {
-      changedStrips[changedCount] = columns;
-      changedBits[changedCount] = bits;
-      if (amounts[changedCount] == null) {
-        amounts[changedCount] = new int[AREA];
+      int next = changes.count++;
+      if (changes.amounts[next] == null) {
+        changes.amounts[next] = new int[AREA];
       }
-      bitsSeen |= subtract(old, fresh, amounts[changedCount++]);
+      int[] amounts = changes.amounts[next];
+      bitsSeen |= subtract(old, fresh, amounts);
+      System.arraycopy(amounts, 0, spare, 1, AREA - 1);
+      changes.strips[next] = columns;
+      changes.steps[next] = Vectors.differences(amounts, spare, AREA);
     }
     return rows;
   }
@@ -131,43 +120,34 @@ final class StoredTiles {
     return time | (time + 1) >> 31;
   }
 
-  /** Lists the changes that were noted for a strip's rows, in their stored order. */
-  void list(int rows) {
-    for (int v = grid.first(rows); v < grid.end(rows); v++) {
-      for (int i = 0; i < changedCount; i++) {
-        int lanes = lanesIn(changedBits[i], grid.lane(v));
-        if (lanes != 0) {
-          list(v, grid.first(changedStrips[i]), lanes, amounts[i]);
+  /** Moves the changes that were noted for a strip's rows to a list, in their stored order. */
+  void list(int rows, Changes changes, Shifts into) {
+    for (int v = grid.first(rows), row = 0; changes.count > 0 && v < grid.end(rows); v++, row++) {
+      for (int i = 0; i < changes.count; i++) {
+        int steps = lanesIn(changes.steps[i], row) & ~1;
+        if (steps != 0 || changes.amounts[i][row * SIDE] != 0) {
+          list(v, changes.strips[i], changes.amounts[i], row * SIDE, steps, into);
         }
       }
     }
-    changedCount = 0;
+    changes.count = 0;
   }
 
-  private void list(int v, int firstColumn, int lanes, int[] tile) {
-    int lowest = Integer.numberOfTrailingZeros(lanes);
-    int highest = SIDE - 1 - Integer.numberOfLeadingZeros(lanes);
-    int offset = indexOf(v, firstColumn + lowest) - lowest;
-    boolean gapless = indexOf(v, firstColumn + highest) - highest == offset;
-    int rowAt = grid.lane(v) * SIDE;
-    for (int rest = lanes; rest != 0; rest &= rest - 1) {
-      int lane = Integer.numberOfTrailingZeros(rest);
-      shifts.add(gapless ? offset + lane : indexOf(v, firstColumn + lane), tile[rowAt + lane]);
+  private void list(int v, int strip, int[] amounts, int rowAt, int steps, Shifts into) {
+    int first = layout.index(v, strip);
+    int end = layout.index(v, strip + 1);
+    if (first == end || !layout.isGapless(v, first, end)) {
+      for (int index = first; index < end; index++) {
+        into.add(index, 1, amounts[rowAt + grid.lane(layout.column(v, index))]);
+      }
+      return;
     }
-  }
-
-  /** Makes all the changes that were listed, and returns them as {@link Shifts}. */
-  long[] store() {
-    long[] all = shifts.toArray();
-    Shifts.apply(all, stored);
-    return all;
-  }
-
-  private int indexOf(int v, int column) {
-    if (v >= own) {
-      return startOf(v) + column - own;
+    int lane = layout.lane(v, first, end);
+    int offset = first - lane;
+    for (int rest = steps & -2 << lane; offset + lane < end; rest &= rest - 1) {
+      int next = Math.min(Integer.numberOfTrailingZeros(rest), end - offset);
+      into.add(offset + lane, next - lane, amounts[rowAt + lane]);
+      lane = next;
     }
-    boolean full = arcs.count(v) == grid.size() - v - 1;
-    return arcs.start()[v + 1] - (full ? grid.size() - column : arcs.fromEnd(v, column));
   }
 }

@@ -44,9 +44,25 @@ record TileGrid(int own, int size) {
     return -own & (SIDE - 1);
   }
 
-  static void transpose(int[] tile, int[] into) {
-    for (int at = 0; at < AREA; at++) {
-      into[at] = tile[at % SIDE * SIDE + at / SIDE];
+  /**
+   * For each of some vertices in a list, the position after those that follow it in the list as
+   * they do in its strip.
+   */
+  int[] spanEnds(int[] vertices, int start, int count) {
+    int[] ends = new int[count];
+    for (int at = count - 1; at >= 0; at--) {
+      int next = vertices[start + at] + 1;
+      boolean goesOn = at + 1 < count && vertices[start + at + 1] == next && lane(next) != 0;
+      ends[at] = goesOn ? ends[at + 1] : at + 1;
+    }
+    return ends;
+  }
+
+  static void transpose(int[] tile, int[] into, int first) {
+    for (int row = 0; row < SIDE; row++) {
+      for (int lane = 0; lane < SIDE; lane++) {
+        into[first + row * SIDE + lane] = tile[lane * SIDE + row];
+      }
     }
   }
 }

@@ -4,46 +4,55 @@ import static meridian.rules.TileGrid.AREA;
 import static meridian.rules.TileGrid.NEVER;
 import static meridian.rules.TileGrid.SIDE;
 
+import blackboard.api.ReadOnlyInts;
 import blackboard.api.Vectors;
 import java.util.Arrays;
 
 /**
- * Tries own vertices as the middles of routes between two strips: those of a tile's rows, and those
- * of its columns. It leaves out each middle whose two legs at their least are longer than the
- * tile's longest time. A strip's vertices are neighbours on the map, so that is most of them.
+ * Tries own vertices as the middles of routes between two strips: the <em>near</em> one of a tile's
+ * rows, and the <em>far</em> one of its columns. It leaves out each middle whose two legs at their
+ * least are longer than the tile's longest time. A strip's vertices are neighbours on the map, so
+ * that is most of them.
  */
 final class TileProducts {
-  private final int[] times;
-
-  /** The legs to a tile's rows, and those to its columns. */
-  private final ArcTiles near;
-
-  private final ArcTiles far;
+  final int[] zeros = new int[SIDE];
   private final int[] rowAt = new int[SIDE];
   private final int[] spare = new int[AREA];
+  private final ReadOnlyInts spareView = ReadOnlyInts.of(spare);
   private final int[] lefts;
   private final int[] rights;
 
-  TileProducts(TileGrid grid, int[] times, ArcTiles near, ArcTiles far) {
-    this.times = times;
-    this.near = near;
-    this.far = far;
+  TileProducts(TileGrid grid) {
     Arrays.setAll(rowAt, row -> row * SIDE);
-    lefts = new int[grid.bands() * SIDE];
+    lefts = new int[Math.max(1, grid.bands()) * SIDE];
     rights = new int[lefts.length];
   }
 
+  /** A bit for each lane to which a tile has a route. */
+  int reachedLanes(int[] times, int tileAt) {
+    for (int lane = 0; lane < SIDE; lane++) {
+      lefts[lane] = tileAt + lane * SIDE;
+      spare[lane] = NEVER;
+    }
+    Vectors.minPlus(spare, 0, SIDE, times, lefts, zeros, SIDE);
+    int reached = 0;
+    for (int lane = 0; lane < SIDE; lane++) {
+      reached |= (spare[lane] - NEVER) >>> 31 << lane;
+    }
+    return reached;
+  }
+
   /** The longest of a tile's times that any middle could have a route for. */
-  int longest(int[] tile, int rows, int columns) {
-    if ((near.unreached[rows] | far.unreached[columns]) == 0) {
+  int longest(int[] tile, Legs.View near, Legs.View far) {
+    if ((near.unreached() | far.unreached()) == 0) {
       return longest(tile);
     }
-    if (near.unreached[rows] == -1 || far.unreached[columns] == -1) {
+    if (near.unreached() == -1 || far.unreached() == -1) {
       return 0;
     }
     System.arraycopy(tile, 0, spare, 0, AREA);
-    clear(near.unreached[rows], SIDE, 1);
-    clear(far.unreached[columns], 1, SIDE);
+    clear(near.unreached(), SIDE, 1);
+    clear(far.unreached(), 1, SIDE);
     return longest(spare);
   }
 
@@ -66,28 +75,28 @@ final class TileProducts {
   }
 
   /** Whether a middle in the first so many bands has a changed leg to either strip. */
-  boolean hasChangedLegs(int rows, int columns, int bands) {
+  static boolean hasChangedLegs(Legs.View near, Legs.View far, int bands) {
     int any = 0;
     for (int band = 0; band != bands; band++) {
-      any |= near.changed[rows][band] | far.changed[columns][band];
+      any |= near.changed(band) | far.changed(band);
     }
     return any != 0;
   }
 
   /** Whether such a middle has a route that was or is now as short as a tile's old time. */
-  boolean mayChange(int[] old, int rows, int columns, int bands) {
-    int limit = Math.min(longest(old, rows, columns), NEVER - 1);
-    int[] nearLeast = near.least[rows];
-    int[] farLeast = far.least[columns];
+  boolean mayChange(int[] old, int longest, Legs.View near, Legs.View far, int bands) {
+    int limit = Math.min(longest, NEVER - 1);
     int count = 0;
     for (int band = 0; band < bands; band++) {
-      int middles = near.changed[rows][band] | far.changed[columns][band];
-      for (; middles != 0; middles &= middles - 1) {
-        int middle = band * SIDE + Integer.numberOfTrailingZeros(middles);
-        if (nearLeast[middle] <= limit - farLeast[middle]) {
-          lefts[count] = near.lesserLegAt(middle, rows);
-          rights[count] = far.lesserLegAt(middle, columns);
-          if (lefts[count] == ArcTiles.NOWHERE || rights[count++] == ArcTiles.NOWHERE) {
+      if (near.least(band) > limit - far.least(band)) {
+        continue;
+      }
+      for (int rest = near.changed(band) | far.changed(band); rest != 0; rest &= rest - 1) {
+        int lane = Integer.numberOfTrailingZeros(rest);
+        if (near.least(band, lane) <= limit - far.least(band, lane)) {
+          lefts[count] = near.lesserAt(band, lane);
+          rights[count] = far.lesserAt(band, lane);
+          if (lefts[count] == Legs.NOWHERE || rights[count++] == Legs.NOWHERE) {
             return true;
           }
         }
@@ -97,8 +106,12 @@ final class TileProducts {
       return false;
     }
     Arrays.fill(spare, NEVER);
-    Vectors.minPlusMatrices(spare, rowAt, SIDE, SIDE, times, lefts, rights, count);
+    multiply(spare, near.times(), far.times(), count);
     return matches(spare, old);
+  }
+
+  private void multiply(int[] tile, ReadOnlyInts near, ReadOnlyInts far, int count) {
+    Vectors.minPlusProduct(tile, rowAt, SIDE, SIDE, near, lefts, far, rights, count);
   }
 
   private static boolean matches(int[] routes, int[] old) {
@@ -113,30 +126,49 @@ final class TileProducts {
    * Lowers a tile by those middles in the first so many bands whose least route is over {@code
    * tried} and at most {@code limit}. Returns whether there were any.
    */
-  boolean lower(int[] tile, int rows, int columns, int bands, int tried, int limit) {
-    int[] nearLeast = near.least[rows];
-    int[] farLeast = far.least[columns];
+  boolean lower(int[] tile, Legs.View near, Legs.View far, int bands, int tried, int limit) {
     int most = Math.min(limit, NEVER - 1);
     int count = 0;
-    for (int middle = 0; middle < bands * SIDE; middle++) {
-      long least = (long) nearLeast[middle] + farLeast[middle];
-      if (least <= most && least > tried) {
-        lefts[count] = near.legAt(middle, rows);
-        rights[count++] = far.legAt(middle, columns);
+    for (int band = 0; band < bands; band++) {
+      if (near.least(band) <= most - far.least(band)) {
+        count = listMiddles(near, far, band, tried, most, count);
       }
     }
-    Vectors.minPlusMatrices(tile, rowAt, SIDE, SIDE, times, lefts, rights, count);
+    System.arraycopy(lefts, 0, rights, 0, count);
+    multiply(tile, near.times(), far.times(), count);
     return count > 0;
   }
 
-  /** Lowers each row of a tile of arcs by the earlier vertices of its own band. */
-  void lowerWithinBand(int[] tile, int band) {
-    int first = near.legAt(band * SIDE, band);
-    for (int row = 1; row < SIDE; row++) {
-      for (int middle = 0; middle != row; middle++) {
-        lefts[middle] = times[first + middle * SIDE + row];
-      }
-      Vectors.minPlus(tile, row * SIDE, SIDE, tile, rowAt, lefts, row);
+  private int listMiddles(Legs.View near, Legs.View far, int band, int tried, int most, int first) {
+    int count = first;
+    for (int lane = 0; lane < SIDE; lane++) {
+      long least = (long) near.least(band, lane) + far.least(band, lane);
+      lefts[count] = band * AREA + lane * SIDE;
+      count += (int) (((tried - least) & ~(most - least)) >>> 63);
     }
+    return count;
+  }
+
+  /** Notes the least times from each of a band's vertices to its later ones, by way of others. */
+  void close(int[] times, int band) {
+    Arrays.fill(spare, NEVER);
+    for (int row = 0; row < SIDE; row++) {
+      for (int middle = 0; middle != row; middle++) {
+        lefts[middle] = times[band * AREA + middle * SIDE + row];
+      }
+      spare[row * SIDE + row] = 0;
+      Vectors.minPlus(spare, row * SIDE, SIDE, spare, rowAt, lefts, row);
+    }
+    TileGrid.transpose(spare, times, Legs.closureAt(band));
+  }
+
+  /** Lowers each row of a tile of arcs by the earlier vertices of its own band. */
+  void lowerWithinBand(int[] tile, Legs.View near, int band) {
+    for (int middle = 0; middle < SIDE; middle++) {
+      lefts[middle] = Legs.closureAt(band) + middle * SIDE;
+      rights[middle] = middle * SIDE;
+    }
+    System.arraycopy(tile, 0, spare, 0, AREA);
+    multiply(tile, near.times(), spareView, SIDE);
   }
 }

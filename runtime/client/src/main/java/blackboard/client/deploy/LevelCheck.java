@@ -1,8 +1,11 @@
 package blackboard.client.deploy;
 
 import blackboard.api.Bag;
+import blackboard.api.InPlace;
 import blackboard.api.Out;
 import blackboard.api.Table;
+import blackboard.api.Part;
+import blackboard.api.ReadOnlyInts;
 import blackboard.api.Tiers;
 import blackboard.api.Vectors;
 import blackboard.client.BlackboardException.Reason;
@@ -25,6 +28,11 @@ public final class LevelCheck {
           new NewMethod(Table.class, "expireAfter", FormatChange.ROW_EXPIRY),
           new NewMethod(Tiers.class, "inAnyOrder", FormatChange.TIERS_AHEAD),
           new NewMethod(Vectors.class, "minPlusEliminate", FormatChange.ELIMINATION_KERNEL),
+          new NewMethod(Out.class, "inParts", FormatChange.TASKS_IN_PARTS),
+          new NewMethod(Vectors.class, "minPlusProduct", FormatChange.TASKS_IN_PARTS),
+          new NewMethod(ReadOnlyInts.class, "of", FormatChange.TASKS_IN_PARTS),
+          new NewMethod(Part.class, "run", FormatChange.TASKS_IN_PARTS),
+          new NewMethod(InPlace.Ints.class, "copyInto", FormatChange.TASKS_IN_PARTS),
           new NewMethod(Out.class, "mayEmit", FormatChange.ASKING_BEFORE_EMITS),
           new NewMethod(Out.class, "retried", FormatChange.RETRY_MARKS));
 

@@ -1,7 +1,9 @@
 package blackboard.node.process;
 
+import blackboard.core.host.WorkerTurn;
 import blackboard.node.process.FairQueue.Waiting;
 import blackboard.program.budget.Budget;
+import blackboard.program.parts.Crew;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -153,7 +155,36 @@ final class Pool implements Executor {
     return jobs.remove();
   }
 
-  private final class Worker extends Thread {
+  private synchronized int idleThreads() {
+    return stopped ? 0 : idle.size() + mostThreads - workers.size();
+  }
+
+  private synchronized boolean hasWaitingJobs() {
+    return !jobs.isEmpty();
+  }
+
+  /** Runs a job only if a thread has nothing else to do. */
+  private void offerToIdle(Runnable job, int space) {
+    Worker chosen;
+    synchronized (this) {
+      if (idleThreads() == 0) {
+        return;
+      }
+      var waiting =
+          new Waiting(new WorkerTurn(space, () -> false, job), jobs.lane(space), System.nanoTime());
+      chosen = idle.pollLast();
+      if (chosen == null) {
+        jobs.add(waiting);
+        startAnother();
+        return;
+      }
+      chosen.handed = waiting;
+    }
+    LockSupport.unpark(chosen);
+  }
+
+  /** Its crew is the pool's other threads, whose help counts as time of the job's space. */
+  private final class Worker extends Thread implements Crew {
     private final boolean isSpare;
     private volatile long startNanos;
     private volatile @Nullable Waiting running;
@@ -169,6 +200,22 @@ final class Pool implements Executor {
     boolean isRunning(Pool pool, Runnable job) {
       Waiting current = running;
       return pool == Pool.this && !isSpare && current != null && job == current.job();
+    }
+
+    @Override
+    public int idle() {
+      return idleThreads();
+    }
+
+    @Override
+    public void offer(Runnable help) {
+      Waiting current = running;
+      offerToIdle(help, current == null ? 0 : current.space());
+    }
+
+    @Override
+    public boolean isNeededElsewhere() {
+      return hasWaitingJobs();
     }
 
     @Nullable Waiting heldBy(long nowNanos) {

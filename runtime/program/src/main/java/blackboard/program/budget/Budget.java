@@ -3,6 +3,7 @@ package blackboard.program.budget;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,14 @@ public final class Budget {
   /** The watchdog reads it only for a piece that has run for a while. */
   boolean repeatable;
 
+  /** All that other threads have used for this one's pieces. */
+  final AtomicLong helpersNanos = new AtomicLong();
+
+  final AtomicLong helpersBytes = new AtomicLong();
+
+  /** Whose piece this thread is helping with. */
+  private @Nullable Budget helped;
+
   private int depth;
   private volatile @Nullable StopReason verdict;
   private volatile Retrial.@Nullable Terms trial;
@@ -83,6 +92,35 @@ public final class Budget {
   /** The threads whose pieces were told to stop some seconds ago, and still run. */
   public static List<Thread> stuckThreads() {
     return Watchdog.threadsThatIgnore(STUCK_NANOS);
+  }
+
+  /** Whether a piece may have helpers. They would blur whose memory is whose. */
+  public static boolean mayBeShared() {
+    return !HeapGauge.IS_SMALL && !Retrial.isUnderWay();
+  }
+
+  /**
+   * Does work for another thread's piece, which must wait for it. That piece pays for it, and a
+   * verdict on either stops both.
+   */
+  public void help(Budget owner, Runnable work) {
+    Thread thread = Thread.currentThread();
+    long startNanos = Watched.cpuNanosOf(thread);
+    long startBytes = Watched.allocatedBy(thread);
+    helped = owner;
+    begin(owner.repeatable);
+    try {
+      work.run();
+    } finally {
+      end();
+      helped = null;
+      owner.helpersNanos.addAndGet(Watched.cpuNanosOf(thread) - startNanos);
+      owner.helpersBytes.addAndGet(Watched.allocatedBy(thread) - startBytes);
+      StopReason last = verdict;
+      if (last != null && last.piece() == call - 1 && !owner.isStopped()) {
+        owner.stop(new StopReason(owner.running(), last.reason(), last.nanos(), last.memory()));
+      }
+    }
   }
 
   /** Runs a piece that changes nothing, and again if another's memory may have stopped it. */
@@ -161,9 +199,16 @@ public final class Budget {
    */
   public static void check() {
     Budget budget = current();
-    StopReason verdict = budget.verdict;
-    if (verdict != null && verdict.piece() == budget.call) {
-      throw new Exceeded(verdict.reason());
+    budget.throwIfStopped();
+    if (budget.helped != null) {
+      budget.helped.throwIfStopped();
+    }
+  }
+
+  private void throwIfStopped() {
+    StopReason last = verdict;
+    if (last != null && last.piece() == running()) {
+      throw new Exceeded(last.reason());
     }
   }
 

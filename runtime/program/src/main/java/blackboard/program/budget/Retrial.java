@@ -63,7 +63,7 @@ public final class Retrial {
           last == null
               ? MemoryJudge.ALLOWED_BYTES
               : last.allowedBytes() + (blamed ? 0 : MemoryJudge.ALLOWED_BYTES / 4);
-      long allocated = Watched.allocatedBy(Thread.currentThread());
+      long allocated = Watched.allocatedBy(Thread.currentThread()) + budget.helpersBytes.get();
       budget.tryNext(new Terms(budget.nextPiece(), used, allocated, allowed, blamed));
       Watchdog.wake();
       return again.get();

@@ -44,6 +44,14 @@ final class Watched {
     return Clocks.THREAD.getThreadAllocatedBytes(thread.threadId());
   }
 
+  static long cpuNanosOf(Thread thread) {
+    return Clocks.THREAD.getThreadCpuTime(thread.threadId());
+  }
+
+  private long allocated() {
+    return allocatedBy(thread) + budget.helpersBytes.get();
+  }
+
   /** Returns whether the thread is still in the piece that it was in last time. */
   boolean look() {
     long running = budget.running();
@@ -53,13 +61,12 @@ final class Watched {
       allocatedBytes = 0;
       // A retrial must know all that others may hold, even in pieces that have only just begun.
       long before = lastAllocated;
-      lastAllocated = Retrial.isUnderWay() ? allocatedBy(thread) : UNKNOWN;
+      lastAllocated = Retrial.isUnderWay() ? allocated() : UNKNOWN;
       startAllocated = running == 0 ? lastAllocated : before;
       return false;
     }
-    long cpu =
-        thread.isVirtual() ? sampledNanos() : Clocks.THREAD.getThreadCpuTime(thread.threadId());
-    long allocated = allocatedBy(thread);
+    long cpu = (thread.isVirtual() ? sampledNanos() : cpuNanosOf(thread)) + budget.helpersNanos.get();
+    long allocated = allocated();
     lastAllocated = allocated;
     if (!timed) {
       start(cpu, allocated);
@@ -84,7 +91,7 @@ final class Watched {
 
   /** The most that a piece on this thread can hold by now, as far as is known. */
   long mostHeldBytes() {
-    return startAllocated == UNKNOWN ? 0 : Math.max(0, allocatedBy(thread) - startAllocated);
+    return startAllocated == UNKNOWN ? 0 : Math.max(0, allocated() - startAllocated);
   }
 
   /** Whether it can be run again, and has not been yet. */

@@ -63,7 +63,7 @@ public final class Mutators {
               java/lang/System\\.arraycopy\\(.* | java/nio/\\w*Buffer\\.get\\(I\\[.*
               | java/util/Base64\\$\\w+\\.(en|de)code\\(\\[B\\[B.* | java/nio/charset/Charset\\w+\\.(en|de)code\\(L\\w+/nio/\\w+;L.*
               | java/time/format/DateTimeFormatter\\.formatTo\\(.* | java/math/BigInteger\\.<init>\\(IL.*
-              | blackboard/api/.*\\.copyTo\\(I\\[.*
+              | blackboard/api/.*\\.copy(To|Into)\\(I\\[.*
               """,
               "java/(lang|nio)/\\w+\\.get(Chars|Bytes)\\(II.* | java/math/BigInteger\\.<init>\\(IIL.*",
               "",

@@ -2,6 +2,7 @@ package blackboard.core.engine.execution;
 
 import blackboard.api.Bag;
 import blackboard.api.Out;
+import blackboard.api.Part;
 import blackboard.core.engine.matching.Crowds;
 import blackboard.core.engine.matching.Needs;
 import blackboard.core.engine.reservations.Round;
@@ -22,6 +23,8 @@ import blackboard.program.InputDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
+import blackboard.program.parts.Crew;
+import blackboard.program.parts.Parts;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
@@ -256,6 +259,13 @@ final class Attempt implements Out {
   @Override
   public int[] scratch(int leastLength, int value) {
     return outputs.scratch.filled(leastLength, value);
+  }
+
+  @Override
+  public void inParts(List<? extends Part> parts) {
+    if (!Parts.runWithHelp(parts, Crew.ofThisThread())) {
+      Out.super.inParts(parts);
+    }
   }
 
   @Override

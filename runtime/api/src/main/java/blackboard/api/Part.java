@@ -1,0 +1,7 @@
+package blackboard.api;
+
+/** A share of one task's work, for {@link Out#inParts}. */
+@FunctionalInterface
+public interface Part {
+  void run();
+}
