@@ -70,6 +70,8 @@ public enum FormatChange {
   ELIMINATION_KERNEL(7),
   /** A task may run in parts, which share arrays that they only read. */
   TASKS_IN_PARTS(7),
+  /** The last tier logs that a run's cut has passed, so the run is announced as it ends. */
+  LOGGED_PASSES(7),
   /** A wait whose time is up is told its goal, and a repeat may keep that. */
   KEPT_GOALS(7),
 

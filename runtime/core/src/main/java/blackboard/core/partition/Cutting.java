@@ -9,6 +9,7 @@ import blackboard.core.progress.Cuts.Waiting;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.program.Schema;
+import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Codec;
 import java.util.Optional;
 
@@ -23,6 +24,9 @@ import java.util.Optional;
  * <p>A partition that is silent must not stop the others. If a client or a task has waited for too
  * long, the leader logs that the version is torn, and goes on. But the tasks of a torn run do run,
  * and the silent partition may still give writes to it. So in runs, acknowledgements always wait.
+ *
+ * <p>The last of several tiers logs that a cut has passed. No later leader can then tear it, so the
+ * run may be announced without a further word from here (journal/announcing-a-run-as-it-ends.md).
  */
 final class Cutting {
   private static final Codec<Long> VERSIONS = Codec.of(Long.class);
@@ -44,6 +48,11 @@ final class Cutting {
 
   private long closed;
   private long torn;
+
+  /** The cut whose pass is stored, and whether that is the present run's. */
+  private long loggedPass;
+
+  private boolean isPassLogged;
   private long madeMillis;
   private long patienceMillis = LEAST_PATIENCE_MILLIS;
   private boolean hasMerge;
@@ -55,6 +64,8 @@ final class Cutting {
     this.outgoing = outgoing;
     byte[] stored = context.store.get(Trees.META, Trees.META_TORN, 0, 0);
     torn = stored == null ? -1 : VERSIONS.decode(stored);
+    byte[] pass = context.store.get(Trees.META, Trees.META_PASSED, 0, 0);
+    loggedPass = pass == null ? Signal.NO_CUT : VERSIONS.decode(pass);
   }
 
   /** Notes the phase of a batch. Without a program it must expect the worst. */
@@ -67,8 +78,9 @@ final class Cutting {
       hear(cut);
       cut = present;
       madeMillis = context.clockMillis;
-      hasPassed = cut == Signal.NO_CUT;
+      hasPassed = cut == Signal.NO_CUT || cut == loggedPass;
     }
+    isPassLogged = phase.isInRun() && phase.cut() == loggedPass;
     closed = phase.closed();
     hasMerge = isFreeRunning ? schema.get().hasMerge() : schema.isEmpty();
     inRuns |= schema.isPresent() && schema.get().inRuns();
@@ -108,6 +120,21 @@ final class Cutting {
     return true;
   }
 
+  /** Puts the pass in the batch's entry, where that lets the run be announced sooner. */
+  void logPass(Phase phase) {
+    if (hasPassed
+        && !isPassLogged
+        && inRuns
+        && phase.isInRun()
+        && !context.joint
+        && context.tier == context.table.tiers() - 1
+        && context.level().has(FormatChange.LOGGED_PASSES)) {
+      loggedPass = phase.cut();
+      isPassLogged = true;
+      context.store.put(Trees.META, Trees.META_PASSED, 0, 0, VERSIONS.encode(loggedPass));
+    }
+  }
+
   /** The version of a cut is the one after the newest that is closed. */
   private boolean waits() {
     return !hasPassed && torn <= closed;
@@ -137,7 +164,7 @@ final class Cutting {
     return waits() && endMillis > context.clockMillis ? endMillis : Long.MAX_VALUE;
   }
 
-  /** It says the same after a cut has passed as before, so that the passing costs no report. */
+  /** It says the same after a cut has passed as before, unless the pass is logged. */
   Cuts report(boolean isOverfed) {
     Waiting waiting;
     if (cut == Signal.NO_CUT) {
@@ -145,7 +172,7 @@ final class Cutting {
     } else {
       waiting = hasMerge ? Waiting.FOR_LATE_CHUNKS : Waiting.FOR_ALL;
     }
-    return new Cuts(waiting, closed, torn);
+    return new Cuts(waiting, isPassLogged ? closed + 1 : closed, torn);
   }
 
   /** Why a write had better be refused than saved with no acknowledgement in sight. */

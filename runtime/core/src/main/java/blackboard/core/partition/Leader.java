@@ -244,6 +244,7 @@ final class Leader {
     Engine engine = parts.currentEngine();
     cutting.enter(ledger.phase(), Optional.ofNullable(engine).map(Engine::schema));
     cutting.hear(tracker.passed());
+    cutting.logPass(ledger.phase());
     parts.runQuestions.answer(cutting.hasPassed());
     calls.giveBackTime();
     if (engine != null) {
