@@ -96,6 +96,12 @@ class VectorsTest {
         }
       }
     }
+    int[] fromTwo = into.clone();
+    var moved = ReadOnlyInts.of(IntStream.concat(IntStream.of(0), IntStream.of(rows)).toArray());
+    int[] movedRights = IntStream.of(rights).map(at -> at + 1).toArray();
+    Vectors.minPlusProduct(
+        fromTwo, ats, height, width, ReadOnlyInts.of(rows), lefts, moved, movedRights, terms);
+    assertThat(fromTwo).isEqualTo(expected);
     Vectors.minPlusMatrices(into, ats, height, width, rows, lefts, rights, terms);
     assertThat(into).isEqualTo(expected);
   }

@@ -74,6 +74,9 @@ class OpenRowTest {
       int[] copy = new int[random.nextInt(model.length - index + 1)];
       stored.copyTo(index, copy, copy.length);
       assertThat(copy).isEqualTo(Arrays.copyOfRange(model, index, index + copy.length));
+      int[] shifted = new int[3 + copy.length];
+      stored.copyInto(index, shifted, 3, copy.length);
+      assertThat(Arrays.copyOfRange(shifted, 3, shifted.length)).isEqualTo(copy);
       assertThat(stored.get(index)).isEqualTo(model[index]);
     }
     assertThatIndexOutOfBoundsException().isThrownBy(() -> stored.add(model.length, 1, 1));

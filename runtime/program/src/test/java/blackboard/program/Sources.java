@@ -1,10 +1,12 @@
 package blackboard.program;
 
+import blackboard.api.Out;
 import blackboard.program.budget.Budget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Small programs from text. Their members are on line 2, and their declarations on line 4. */
 public final class Sources {
@@ -40,11 +42,19 @@ public final class Sources {
 
   /** Runs the first rule once, as the engine does. */
   public static void run(Schema schema, Object... inputs) {
+    run(schema, inputs, null);
+  }
+
+  public static void runWith(Schema schema, Out out) {
+    run(schema, new Object[0], out);
+  }
+
+  private static void run(Schema schema, Object[] inputs, @Nullable Out out) {
     RuleDef rule = schema.rules().getFirst();
     Object trigger = rule.trigger().codec().decode(new byte[] {2});
     Budget.current().begin();
     try {
-      rule.body().run(trigger, inputs, null);
+      rule.body().run(trigger, inputs, out);
     } finally {
       Budget.current().end();
     }

@@ -2,10 +2,12 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.program.parts.Crew;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,6 +20,7 @@ import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
 import meridian.rules.Weights;
+import meridian.top.Helpers;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -30,13 +33,21 @@ class WideRepairTest {
   private static final long ROOT = Names.cell(11, 4);
 
   /** A strip of one vertex has bounds that are exact. */
-  private static final int[] COUNTS = {1, 2, 32, 33, 33, 50, 65, 65, 97};
+  private static final int[] COUNTS = {1, 2, 32, 33, 33, 50, 65, 97, 161, 290};
+
+  private static final Crew HELPERS = new Helpers(3);
 
   @Test
   void everyTimeIsAsIfTheCellsWereBuiltAnew() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 60); seed++) {
       var cells = new Cells(new SplittableRandom(seed));
-      var space = new Interpreter();
+      Crew helpers = seed % 2 == 0 ? Crew.NONE : HELPERS;
+      var space =
+          new Interpreter() {
+            {
+              crew = helpers;
+            }
+          };
       cells.build().forEach(space::write);
       for (int round = 0; round < 12; round++) {
         Stream.generate(cells::change).limit(1 + round % 3 * round).forEach(space::write);
@@ -46,6 +57,50 @@ class WideRepairTest {
         assertThat(times(space)).as("seed %d, round %d", seed, round).isEqualTo(times(anew));
       }
     }
+  }
+
+  /** A list of the wrong class is enough to keep all parts on one core, and nothing would say so. */
+  @Test
+  void everyStepOfAWideCellIsOfferedToIdleCores() {
+    var cells = new Cells(new SplittableRandom(1), 290, 290);
+    var offers = new AtomicInteger();
+    var asked = new AtomicInteger();
+    var space =
+        new Interpreter() {
+          {
+            crew =
+                new Crew() {
+                  @Override
+                  public int idle() {
+                    asked.incrementAndGet();
+                    return 1;
+                  }
+
+                  @Override
+                  public void offer(Runnable help) {
+                    offers.incrementAndGet();
+                  }
+
+                  @Override
+                  public boolean isNeededElsewhere() {
+                    return false;
+                  }
+                };
+          }
+
+          @Override
+          protected boolean diverts(Object tuple) {
+            return ((Change) tuple).cell() == ROOT;
+          }
+        };
+    cells.build().forEach(space::write);
+    long[] edge = cells.edges.getFirst();
+    space.write(
+        new Change(
+            CELL, new Edit.Traffic(new long[] {edge[0]}, new long[] {edge[1]}, new int[] {7})));
+    space.runInStages();
+
+    assertThat(offers).hasValue(asked.get()).hasValue(4);
   }
 
   private static long[] times(Interpreter space) {
@@ -73,9 +128,13 @@ class WideRepairTest {
     final List<long[]> edges = new ArrayList<>();
 
     Cells(SplittableRandom random) {
+      this(random, COUNTS[random.nextInt(COUNTS.length)], COUNTS[random.nextInt(COUNTS.length)]);
+    }
+
+    Cells(SplittableRandom random, int own, int around) {
       this.random = random;
-      own = COUNTS[random.nextInt(COUNTS.length)];
-      around = COUNTS[random.nextInt(COUNTS.length)];
+      this.own = own;
+      this.around = around;
       noise = 1 << random.nextInt(10);
       for (int child = 0, count = random.nextInt(1, 5); child < count; child++) {
         children.add(child(Names.cell(child, 2)));

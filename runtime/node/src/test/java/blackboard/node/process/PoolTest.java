@@ -3,6 +3,7 @@ package blackboard.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.host.WorkerTurn;
+import blackboard.program.parts.Crew;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -34,6 +35,34 @@ class PoolTest {
     }
     left.await();
     pool.stop();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void onlyIdleThreadsHelpAndTheyHearOfOtherWork() throws InterruptedException {
+    Pool pool = new Pool("test", 2, failures::add);
+    BlockingQueue<Object> seen = new LinkedBlockingQueue<>();
+    Semaphore release = new Semaphore(0);
+    CountDownLatch queuedRan = new CountDownLatch(1);
+    pool.execute(() -> {
+      Crew crew = Crew.ofThisThread();
+      Phaser both = new Phaser(2);
+      seen.add(crew.idle());
+      crew.offer(() -> {
+        both.arrive();
+        release.acquireUninterruptibly();
+      });
+      both.arriveAndAwaitAdvance();
+      seen.add(crew.idle());
+      crew.offer(() -> seen.add("a dropped job ran"));
+      seen.add(crew.isNeededElsewhere());
+      pool.execute(queuedRan::countDown);
+      seen.add(crew.isNeededElsewhere());
+      release.release();
+    });
+    queuedRan.await();
+    pool.stop();
+    assertThat(seen).containsExactly(1, 0, false, true);
     assertThat(failures).isEmpty();
   }
 
