@@ -56,7 +56,7 @@ class SampleBytesTest {
           "Tiers.inAnyOrder(",
           "Out.inParts(",
           "Part.run(",
-          "ReadOnlyInts.",
+          "api.ReadOnlyInts",
           "InPlace$Ints.copyInto(",
           "Vectors.minPlusProduct(",
           "Out.mayEmit(",

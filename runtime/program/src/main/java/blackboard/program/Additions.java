@@ -31,6 +31,10 @@ final class Additions {
     return end;
   }
 
+  int count() {
+    return size / 3;
+  }
+
   void append(int first, int count, int amount) {
     if (size == stretches.length) {
       stretches = Arrays.copyOf(stretches, 2 * size);

@@ -29,6 +29,8 @@ public final class OpenRow implements InPlace<Object> {
   /** In a shorter array few neighbours change alike, and counting them costs more than it saves. */
   private static final int LEAST_WORDS_TO_COUNT = 1 << 14;
 
+  private static final int MANY_STRETCHES = 1024;
+
   private static final long[] NO_MARKS = {};
   private static final int[] NO_WORDS = {};
 
@@ -132,7 +134,14 @@ public final class OpenRow implements InPlace<Object> {
 
   /** What turns the stored bytes into the row as it is now. */
   public byte[] patch(FormatLevel level) {
-    var patch = Patch.Writer.at(level);
+    int stretches = 0;
+    for (Words words : arrays) {
+      stretches += words.additions == null ? 0 : words.additions.count();
+    }
+    var patch =
+        stretches < MANY_STRETCHES
+            ? Patch.Writer.at(level)
+            : Patch.Writer.forManyStretchesAt(level);
     for (Words words : arrays) {
       words.addTo(patch);
     }

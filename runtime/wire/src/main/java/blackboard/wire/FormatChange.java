@@ -72,6 +72,8 @@ public enum FormatChange {
   TASKS_IN_PARTS(7),
   /** The last tier logs that a run's cut has passed, so the run is announced as it ends. */
   LOGGED_PASSES(7),
+  /** A patch of many stretches names those that repeat earlier ones. */
+  REPEAT_PATCHES(7),
   /** A wait whose time is up is told its goal, and a repeat may keep that. */
   KEPT_GOALS(7),
 

@@ -28,13 +28,10 @@ final class ArcBlock {
     final StoredTiles.Changes changes = new StoredTiles.Changes(STRIPS);
     final Shifts shifts = new Shifts();
 
-    Side(boolean isUp, ReadOnlyInts stored, Legs[] legs) {
+    Side(boolean isUp, ReadOnlyInts stored, int strips) {
       this.isUp = isUp;
       this.stored = stored;
-      this.legs = legs;
-      for (int i = 0; i < legs.length; i++) {
-        times[i] = legs[i].times;
-      }
+      legs = new Legs[strips];
     }
 
     List<Legs.View> views() {
@@ -43,25 +40,29 @@ final class ArcBlock {
   }
 
   final TileRepair repair;
-  final View view;
   private final int first;
   private final int end;
   private final Side up;
   private final Side down;
 
-  ArcBlock(int first, TileRepair repair, ReadOnlyInts ups, ReadOnlyInts downs, Room room) {
+  ArcBlock(int first, TileRepair repair, ReadOnlyInts ups, ReadOnlyInts downs) {
     this.first = first;
     this.repair = repair;
     end = Math.min(first + STRIPS, repair.grid.strips());
-    up = new Side(true, ups, newLegs(room));
-    down = new Side(false, downs, newLegs(room));
-    view = new View(first, up.views(), down.views());
+    up = new Side(true, ups, end - first);
+    down = new Side(false, downs, end - first);
   }
 
-  private Legs[] newLegs(Room room) {
-    Legs[] legs = new Legs[end - first];
-    Arrays.setAll(legs, i -> new Legs(repair.grid, first + i, room));
-    return legs;
+  /** The core that will fill the arrays clears them. */
+  private void makeLegs(Side side) {
+    for (int i = 0; i < side.legs.length; i++) {
+      side.legs[i] = new Legs(repair.grid, first + i);
+      side.times[i] = side.legs[i].times;
+    }
+  }
+
+  View view() {
+    return new View(first, up.views(), down.views());
   }
 
   Shifts shifts(boolean isUp) {
@@ -71,22 +72,32 @@ final class ArcBlock {
   /** Takes in the bands of a settled block. If that is the one before, its own follow. */
   Part after(View earlier) {
     return () -> {
-      int endBand = Math.min(earlier.first + STRIPS, repair.grid.bands());
-      for (int band = earlier.first; band < endBand; band++) {
-        read(up, band);
-        settleBeyond(up, band, earlier.down.get(band - earlier.first));
-      }
-      for (int band = earlier.first; band < endBand; band++) {
-        read(down, band);
-        settleBeyond(down, band, earlier.up.get(band - earlier.first));
-      }
+      takeIn(up, earlier.first, earlier.down);
+      takeIn(down, earlier.first, earlier.up);
       if (earlier.first + STRIPS == first) {
         settleOwnBands();
       }
     };
   }
 
-  void settleOwnBands() {
+  private void takeIn(Side side, int firstBand, List<Legs.View> near) {
+    if (firstBand == 0) {
+      makeLegs(side);
+    }
+    for (int band = firstBand; band < Math.min(firstBand + STRIPS, repair.grid.bands()); band++) {
+      read(side, band);
+      settleBeyond(side, band, near.get(band - firstBand));
+    }
+  }
+
+  /** For the first block, which follows none. */
+  void settleFirst() {
+    makeLegs(up);
+    makeLegs(down);
+    settleOwnBands();
+  }
+
+  private void settleOwnBands() {
     for (int band = first; band < Math.min(end, repair.grid.bands()); band++) {
       Legs ups = up.legs[band - first];
       Legs downs = down.legs[band - first];

@@ -4,13 +4,12 @@ import static meridian.rules.TileGrid.AREA;
 
 import blackboard.api.Part;
 import blackboard.api.ReadOnlyInts;
-import java.util.Arrays;
 import java.util.List;
 
 /** Repairs some strips of rows of a wide cell's clique, once all its arcs are settled. */
 final class CliqueRows implements Part {
   /** The legs of so many strips of columns stay in the cache for all the rows. */
-  private static final int STRIPS_AT_ONCE = 8;
+  private static final int STRIPS_AT_ONCE = StoredTiles.MOST_TILES;
 
   final TileRepair repair;
   final Shifts shifts = new Shifts();
@@ -65,9 +64,6 @@ final class CliqueRows implements Part {
         continue;
       }
       if (!isRead) {
-        for (int[] tile : tiles) {
-          Arrays.fill(tile, -1);
-        }
         repair.stored.read(stored, rows, columns, to, tiles, 0);
         isRead = true;
       }

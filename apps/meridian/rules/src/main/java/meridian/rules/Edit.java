@@ -96,9 +96,13 @@ public sealed interface Edit {
       return times.size() == 0;
     }
 
+    Retimed unfolded() {
+      return hasShifts() ? ofShifts(child, Shifts.unfolded(entries)) : this;
+    }
+
     /** How many entries have changed. */
     public int count() {
-      return hasShifts() ? Shifts.countTimes(entries) : times.size();
+      return hasShifts() ? Shifts.countTimes(Shifts.unfolded(entries)) : times.size();
     }
 
     /** Returns the change that undoes this one, given the clique as it is before both. */
@@ -111,7 +115,7 @@ public sealed interface Edit {
     /** Changes a clique where it is, or returns a wider copy that has the changes. */
     public Times applyTo(Times clique) {
       if (hasShifts()) {
-        Shifts.apply(entries, clique);
+        Shifts.apply(Shifts.unfolded(entries), clique);
         return clique;
       }
       Times changed = clique;

@@ -21,13 +21,15 @@ final class Legs {
 
   // The notes begin with the lanes that are unreached. Each band then has these.
   private static final int CHANGED = 1;
-  private static final int BAND_LEAST = 2;
-  private static final int LEAST = 3;
-  private static final int LESSER_AT = LEAST + SIDE;
-  private static final int NOTES_PER_BAND = 2 + 2 * SIDE;
+  private static final int LESSER_AT = 2;
+  private static final int NOTES_PER_BAND = 1 + SIDE;
 
-  /** What the tiles of other strips need. The leg of vertex v starts at {@code v * SIDE}. */
-  record View(ReadOnlyInts times, ReadOnlyInts notes) {
+  /**
+   * What the tiles of other strips need. The leg of vertex v starts at {@code v * SIDE}.
+   *
+   * @param least each leg's least time, old or new
+   */
+  record View(ReadOnlyInts times, ReadOnlyInts least, ReadOnlyInts notes) {
     /** A bit for each lane that no leg so far has or had a route to. */
     int unreached() {
       return notes.get(0);
@@ -36,15 +38,6 @@ final class Legs {
     /** A bit for each vertex of a band whose leg has changed. */
     int changed(int band) {
       return notes.get(band * NOTES_PER_BAND + CHANGED);
-    }
-
-    /** A leg's least time, old or new. */
-    int least(int band, int lane) {
-      return notes.get(band * NOTES_PER_BAND + LEAST + lane);
-    }
-
-    int least(int band) {
-      return notes.get(band * NOTES_PER_BAND + BAND_LEAST);
     }
 
     /** Where a leg has the lesser of each old and new time, or {@link #NOWHERE}. */
@@ -57,21 +50,20 @@ final class Legs {
 
   final int[] times;
   final View view;
+  private final int[] least;
   private final int[] notes;
   private int spareAt;
 
   /** A band's own legs are followed by a tile for its {@link TileProducts#close closure}. */
-  Legs(TileGrid grid, int strip, Room room) {
+  Legs(TileGrid grid, int strip) {
     int bands = Math.min(strip + 1, grid.bands());
     spareAt = (strip < grid.bands() ? bands + 1 : bands) * AREA;
-    times = room.filled(spareAt + bands * AREA / CHANGING_SHARE, -1);
+    times = new int[spareAt + bands * AREA / CHANGING_SHARE];
     notes = new int[1 + bands * NOTES_PER_BAND];
-    Arrays.fill(notes, NEVER);
     notes[0] = -1;
-    for (int band = 0; band < bands; band++) {
-      notes[band * NOTES_PER_BAND + CHANGED] = 0;
-    }
-    view = new View(ReadOnlyInts.of(times), ReadOnlyInts.of(notes));
+    least = new int[bands * SIDE];
+    Arrays.fill(least, NEVER);
+    view = new View(ReadOnlyInts.of(times), ReadOnlyInts.of(least), ReadOnlyInts.of(notes));
   }
 
   static int closureAt(int band) {
@@ -87,14 +79,10 @@ final class Legs {
         return;
       }
     }
-    int at = band * NOTES_PER_BAND;
-    int leastOfAll = NEVER;
-    for (int lane = 0; lane < SIDE; lane++) {
-      int time = Vectors.leastSum(times, band * AREA + lane * SIDE, products.zeros, 0, SIDE);
-      notes[at + LEAST + lane] = Math.min(notes[at + LEAST + lane], time);
-      leastOfAll = Math.min(leastOfAll, notes[at + LEAST + lane]);
+    for (int vertex = band * SIDE; vertex < (band + 1) * SIDE; vertex++) {
+      int time = Vectors.leastSum(times, vertex * SIDE, products.zeros, 0, SIDE);
+      least[vertex] = Math.min(least[vertex], time);
     }
-    notes[at + BAND_LEAST] = leastOfAll;
   }
 
   /** Takes a tile's new times, given a bit for each row that differs. It spoils {@code old}. */

@@ -105,7 +105,8 @@ final class Repair {
           Edit.Traffic rows = sent.unpacked();
           applyRows(change, change.carried() ? Forwarding.spelledOut(rows, shape) : rows);
         }
-        case Edit.Retimed entries -> {
+        case Edit.Retimed sent -> {
+          Edit.Retimed entries = sent.unfolded();
           cliques.retime(entries);
           news.add(entries);
         }

@@ -12,10 +12,19 @@ import java.util.function.IntUnaryOperator;
  * <pre>
  * | first index: 22 bits | count: 10 | amount, which may wrap around: 32 |
  * </pre>
+ *
+ * <p>A clique's row mostly changes as the one above did. So shifts travel <em>folded</em>: a long
+ * with a count of 0 stands for some earlier shifts, each one row further on.
+ *
+ * <pre>
+ * | a row's length: 22 bits | 0: 10 | how many shifts back: 16 | how many: 16 |
+ * </pre>
  */
 final class Shifts {
   private static final int COUNT_BITS = 10;
   private static final int LONGEST = (1 << COUNT_BITS) - 1;
+
+  private static final int INDEX_SHIFT = Integer.SIZE + COUNT_BITS;
 
   /** An array may have so many times. */
   static final int MOST_TIMES = 1 << (Integer.SIZE - COUNT_BITS);
@@ -89,21 +98,81 @@ final class Shifts {
   }
 
   static int first(long shift) {
-    return (int) (shift >>> (Integer.SIZE + COUNT_BITS));
+    return (int) (shift >>> INDEX_SHIFT);
   }
 
   static int end(long shift) {
     return first(shift) + ((int) (shift >>> Integer.SIZE) & LONGEST);
   }
 
+  static long[] folded(long[] shifts, int rowLength) {
+    long row = (long) rowLength << INDEX_SHIFT;
+    long[] folded = new long[shifts.length];
+    int size = 0;
+    int above = 0;
+    for (int at = 0; at < shifts.length; ) {
+      while (first(shifts[above]) < first(shifts[at]) - rowLength) {
+        above++;
+      }
+      int most = at - above > Character.MAX_VALUE ? 0 : Character.MAX_VALUE;
+      int count = 0;
+      while (count < most
+          && at + count < shifts.length
+          && shifts[above + count] + row == shifts[at + count]) {
+        count++;
+      }
+      folded[size++] = count < 2 ? shifts[at] : row | (long) (at - above) << Character.SIZE | count;
+      at += Math.max(1, count);
+      above += count;
+    }
+    return Arrays.copyOf(folded, size);
+  }
+
+  /** Shifts that are not folded come back as they are. */
+  static long[] unfolded(long[] folded) {
+    int size = 0;
+    for (long shift : folded) {
+      size += isFold(shift) ? (char) shift : 1;
+    }
+    if (size == folded.length) {
+      return folded;
+    }
+    long[] shifts = new long[size];
+    int at = 0;
+    for (long shift : folded) {
+      if (isFold(shift)) {
+        long row = shift & -1L << INDEX_SHIFT;
+        int back = (int) shift >>> Character.SIZE;
+        for (int end = at + (char) shift; at != end; at++) {
+          shifts[at] = shifts[at - back] + row;
+        }
+      } else {
+        shifts[at++] = shift;
+      }
+    }
+    return shifts;
+  }
+
+  private static boolean isFold(long shift) {
+    return end(shift) == first(shift);
+  }
+
+  /** They may be folded. */
   static long[] negated(long[] shifts) {
     return Arrays.stream(shifts)
-        .map(shift -> (shift & -1L << Integer.SIZE) | Integer.toUnsignedLong(-(int) shift))
+        .map(shift ->
+            isFold(shift)
+                ? shift
+                : (shift & -1L << Integer.SIZE) | Integer.toUnsignedLong(-(int) shift))
         .toArray();
   }
 
   static int countTimes(long[] shifts) {
-    return Arrays.stream(shifts).mapToInt(shift -> end(shift) - first(shift)).sum();
+    int count = 0;
+    for (long shift : shifts) {
+      count += end(shift) - first(shift);
+    }
+    return count;
   }
 
   static void apply(long[] shifts, InPlace.Ints times) {

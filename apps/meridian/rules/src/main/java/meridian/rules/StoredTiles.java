@@ -6,12 +6,18 @@ import static meridian.rules.TileGrid.SIDE;
 
 import blackboard.api.ReadOnlyInts;
 import blackboard.api.Vectors;
+import java.util.Arrays;
 
 /** Translates between a wide cell's stored arrays and a few tiles that lie side by side. */
 final class StoredTiles {
+  static final int MOST_TILES = 8;
+
   private final StoredLayout layout;
   private final TileGrid grid;
   private final int[] spare = new int[AREA];
+
+  private final int[] lines = new int[MOST_TILES * AREA];
+  private final int[] starts = new int[SIDE];
 
   /** Each time that was read or made, plus one, is joined into this. */
   int bitsSeen;
@@ -40,33 +46,38 @@ final class StoredTiles {
 
   /**
    * Reads a strip's rows from one strip of columns up to another. Strip s goes to {@code tiles[s %
-   * tiles.length]} from {@code at}, which must have -1 wherever nothing is stored.
+   * tiles.length]}, from {@code at}.
    */
   void read(ReadOnlyInts stored, int rows, int firstStrip, int endStrip, int[][] tiles, int at) {
-    for (int v = grid.first(rows), rowAt = at; v < grid.end(rows); v++, rowAt += SIDE) {
-      int first = layout.index(v, firstStrip);
-      for (int strip = firstStrip, slot = strip % tiles.length; strip < endStrip; strip++) {
-        int end = layout.index(v, strip + 1);
-        if (first < end) {
-          readPiece(stored, v, first, end, tiles[slot], rowAt);
-        }
-        first = end;
-        slot = slot + 1 == tiles.length ? 0 : slot + 1;
-      }
+    int firstRow = grid.first(rows);
+    int height = grid.end(rows) - firstRow;
+    int width = (endStrip - firstStrip) * SIDE;
+    // These copies come first, with little between them, so that their waits for memory overlap.
+    for (int row = 0; row < height; row++) {
+      int first = layout.index(firstRow + row, firstStrip);
+      starts[row] = first;
+      stored.copyInto(first, lines, row * width, layout.index(firstRow + row, endStrip) - first);
     }
     for (int strip = firstStrip; strip < endStrip; strip++) {
-      bitsSeen |= widen(tiles[strip % tiles.length], at);
+      int[] tile = tiles[strip % tiles.length];
+      Arrays.fill(tile, at, at + AREA, -1);
+      for (int row = 0; row < height; row++) {
+        place(firstRow + row, strip, row * width - starts[row], tile, at + row * SIDE);
+      }
+      bitsSeen |= widen(tile, at);
     }
   }
 
-  private void readPiece(ReadOnlyInts stored, int v, int first, int end, int[] tile, int rowAt) {
-    if (layout.isGapless(v, first, end)) {
-      stored.copyInto(first, tile, rowAt + layout.lane(v, first, end), end - first);
+  /** Moves a row's times for one strip, which lie at their stored index plus an offset. */
+  private void place(int v, int strip, int offset, int[] tile, int rowAt) {
+    int first = layout.index(v, strip);
+    int end = layout.index(v, strip + 1);
+    if (first < end && layout.isGapless(v, first, end)) {
+      System.arraycopy(lines, offset + first, tile, rowAt + layout.lane(v, first, end), end - first);
       return;
     }
-    stored.copyInto(first, spare, 0, end - first);
     for (int index = first; index < end; index++) {
-      tile[rowAt + grid.lane(layout.column(v, index))] = spare[index - first];
+      tile[rowAt + grid.lane(layout.column(v, index))] = lines[offset + index];
     }
   }
 

@@ -21,11 +21,21 @@ final class TileProducts {
   private final ReadOnlyInts spareView = ReadOnlyInts.of(spare);
   private final int[] lefts;
   private final int[] rights;
+  private final int[] nearLeast;
+
+  /** How long each middle's near leg may be. */
+  private final int[] leeway;
+
+  private final int[] chosen;
+  private int chosenCount;
 
   TileProducts(TileGrid grid) {
     Arrays.setAll(rowAt, row -> row * SIDE);
     lefts = new int[Math.max(1, grid.bands()) * SIDE];
     rights = new int[lefts.length];
+    nearLeast = new int[lefts.length];
+    leeway = new int[lefts.length];
+    chosen = new int[lefts.length];
   }
 
   /** A bit for each lane to which a tile has a route. */
@@ -83,22 +93,29 @@ final class TileProducts {
     return any != 0;
   }
 
-  /** Whether such a middle has a route that was or is now as short as a tile's old time. */
-  boolean mayChange(int[] old, int longest, Legs.View near, Legs.View far, int bands) {
-    int limit = Math.min(longest, NEVER - 1);
+  /** Chooses the middles in the first so many bands whose least route is at most {@code limit}. */
+  void choose(Legs.View near, Legs.View far, int bands, int limit) {
+    int count = bands * SIDE;
+    int most = Math.min(limit, NEVER - 1);
+    near.least().copyInto(0, nearLeast, 0, count);
+    far.least().copyInto(0, leeway, 0, count);
+    for (int middle = 0; middle < count; middle++) {
+      leeway[middle] = most - leeway[middle];
+    }
+    chosenCount = Vectors.atMost(nearLeast, 0, leeway, 0, count, chosen);
+  }
+
+  /** Whether a chosen middle has a route that was or is now as short as a tile's old time. */
+  boolean mayChange(int[] old, Legs.View near, Legs.View far) {
     int count = 0;
-    for (int band = 0; band < bands; band++) {
-      if (near.least(band) > limit - far.least(band)) {
-        continue;
-      }
-      for (int rest = near.changed(band) | far.changed(band); rest != 0; rest &= rest - 1) {
-        int lane = Integer.numberOfTrailingZeros(rest);
-        if (near.least(band, lane) <= limit - far.least(band, lane)) {
-          lefts[count] = near.lesserAt(band, lane);
-          rights[count] = far.lesserAt(band, lane);
-          if (lefts[count] == Legs.NOWHERE || rights[count++] == Legs.NOWHERE) {
-            return true;
-          }
+    for (int i = 0; i < chosenCount; i++) {
+      int band = chosen[i] / SIDE;
+      int lane = chosen[i] % SIDE;
+      if (((near.changed(band) | far.changed(band)) & 1 << lane) != 0) {
+        lefts[count] = near.lesserAt(band, lane);
+        rights[count] = far.lesserAt(band, lane);
+        if (lefts[count] == Legs.NOWHERE || rights[count++] == Legs.NOWHERE) {
+          return true;
         }
       }
     }
@@ -123,30 +140,20 @@ final class TileProducts {
   }
 
   /**
-   * Lowers a tile by those middles in the first so many bands whose least route is over {@code
-   * tried} and at most {@code limit}. Returns whether there were any.
+   * Lowers a tile by the chosen middles in the first so many bands, but for those whose least route
+   * is at most {@code tried}. Returns whether there were any.
    */
-  boolean lower(int[] tile, Legs.View near, Legs.View far, int bands, int tried, int limit) {
-    int most = Math.min(limit, NEVER - 1);
+  boolean lower(int[] tile, Legs.View near, Legs.View far, int bands, int tried) {
     int count = 0;
-    for (int band = 0; band < bands; band++) {
-      if (near.least(band) <= most - far.least(band)) {
-        count = listMiddles(near, far, band, tried, most, count);
+    for (int i = 0; i < chosenCount && chosen[i] < bands * SIDE; i++) {
+      int middle = chosen[i];
+      if (tried < 0 || nearLeast[middle] > tried - far.least().get(middle)) {
+        lefts[count] = middle * SIDE;
+        rights[count++] = middle * SIDE;
       }
     }
-    System.arraycopy(lefts, 0, rights, 0, count);
     multiply(tile, near.times(), far.times(), count);
     return count > 0;
-  }
-
-  private int listMiddles(Legs.View near, Legs.View far, int band, int tried, int most, int first) {
-    int count = first;
-    for (int lane = 0; lane < SIDE; lane++) {
-      long least = (long) near.least(band, lane) + far.least(band, lane);
-      lefts[count] = band * AREA + lane * SIDE;
-      count += (int) (((tried - least) & ~(most - least)) >>> 63);
-    }
-    return count;
   }
 
   /** Notes the least times from each of a band's vertices to its later ones, by way of others. */

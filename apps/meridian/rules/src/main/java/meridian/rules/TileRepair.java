@@ -59,8 +59,8 @@ final class TileRepair {
       clearDiagonal(old);
     }
     int longest = products.longest(old, near, far);
-    if (!isStale(isUp, rows, columns)
-        && !products.mayChange(old, longest, near, far, bandsUpTo(rows))) {
+    products.choose(near, far, bandsUpTo(rows), longest);
+    if (!isStale(isUp, rows, columns) && !products.mayChange(old, near, far)) {
       return false;
     }
     if (isUp) {
@@ -75,7 +75,10 @@ final class TileRepair {
     // The old times say which middles are likely to do. If the new are longer, more are tried.
     int tried = -1;
     for (int limit = longest; limit > tried; limit = products.longest(fresh, near, far)) {
-      boolean any = products.lower(fresh, near, far, Math.min(rows, grid.bands()), tried, limit);
+      if (tried >= 0) {
+        products.choose(near, far, bandsUpTo(rows), limit);
+      }
+      boolean any = products.lower(fresh, near, far, Math.min(rows, grid.bands()), tried);
       if (rows < grid.bands() && (any || tried < 0)) {
         products.lowerWithinBand(fresh, near, rows);
       }
@@ -91,7 +94,8 @@ final class TileRepair {
   void recomputeWithin(int band, Legs.View down, Legs.View up) {
     direct.read(band, band, turned);
     clearDiagonal(turned);
-    var _ = products.lower(turned, down, up, band, -1, products.longest(turned, down, up));
+    products.choose(down, up, band, products.longest(turned, down, up));
+    var _ = products.lower(turned, down, up, band, -1);
     Vectors.minPlusEliminate(turned, SIDE, SIDE);
     TileGrid.transpose(turned, fresh, 0);
   }

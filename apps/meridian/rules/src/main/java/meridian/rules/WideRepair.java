@@ -108,7 +108,7 @@ final class WideRepair {
     storeArcs(blocks, false, stored.down());
     long[] entries = Shifts.concat(rows.stream().map(some -> some.shifts).toList());
     Shifts.apply(entries, stored.clique());
-    return Optional.of(Edit.Retimed.ofShifts(shape.cell(), entries));
+    return Optional.of(Edit.Retimed.ofShifts(shape.cell(), Shifts.folded(entries, shape.real() - shape.own())));
   }
 
   private List<ArcBlock> settleArcs() {
@@ -116,11 +116,11 @@ final class WideRepair {
     ReadOnlyInts down = ReadOnlyInts.of(stored.down());
     List<ArcBlock> blocks = new ArrayList<>();
     for (int first = 0; first < grid.strips(); first += ArcBlock.STRIPS) {
-      blocks.add(new ArcBlock(first, new TileRepair(inputs), up, down, room));
+      blocks.add(new ArcBlock(first, new TileRepair(inputs), up, down));
     }
-    blocks.getFirst().settleOwnBands();
-    for (int done = 0; done * ArcBlock.STRIPS < grid.bands(); done++) {
-      ArcBlock.View settled = blocks.get(done).view;
+    blocks.getFirst().settleFirst();
+    for (int done = 0; done == 0 || done * ArcBlock.STRIPS < grid.bands(); done++) {
+      ArcBlock.View settled = blocks.get(done).view();
       room.inParts(blocks.stream().skip(done + 1).map(block -> block.after(settled)).toList());
     }
     return blocks;
@@ -146,7 +146,7 @@ final class WideRepair {
   private static List<Legs.View> legs(
       List<ArcBlock> blocks, Function<ArcBlock.View, List<Legs.View>> side) {
     return List.of(
-        blocks.stream().flatMap(it -> side.apply(it.view).stream()).toArray(Legs.View[]::new));
+        blocks.stream().flatMap(it -> side.apply(it.view()).stream()).toArray(Legs.View[]::new));
   }
 
   private void storeArcs(List<ArcBlock> blocks, boolean isUp, InPlace.Ints times) {

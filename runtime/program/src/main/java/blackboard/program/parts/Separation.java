@@ -155,7 +155,7 @@ final class Separation {
     } else if (type.isArray() || FIXED_LISTS.contains(type)) {
       return new Form(type.isArray() ? Kind.ARRAY : Kind.FIXED_LIST, List.of());
     }
-    boolean isView = type == ReadOnlyInts.class;
+    boolean isView = ReadOnlyInts.class.isAssignableFrom(type);
     boolean isFixed = true;
     List<Field> references = new ArrayList<>();
     for (Class<?> at = type; at != Object.class && at != Record.class; at = at.getSuperclass()) {

@@ -15,8 +15,8 @@ import java.util.Arrays;
  * numbers that change together often change by the same amount. So a patch gives, for each changed
  * word of four bytes, what was added to it, and names a recent amount instead of repeating it.
  *
- * <p>There are two forms, and every reader takes both. One who knows what has changed writes a
- * {@link ColumnPatch} if the level allows. Rows that are compared give this one:
+ * <p>There are three forms, and every reader takes all. One who knows what has changed writes a
+ * {@link ColumnPatch} or a {@link RepeatPatch} if the level allows. Rows that are compared give this one:
  *
  * <pre>
  * | gap: 3 bits | amount: 5 bits | long gap, if any | new amount, if any |
@@ -60,10 +60,15 @@ public final class Patch {
   }
 
   /** Makes a patch for one who knows what has changed. */
-  public sealed interface Writer permits StepWriter, ColumnWriter {
+  public sealed interface Writer permits StepWriter, ColumnWriter, RepeatWriter {
     /** Begins a patch for a cluster at some level. Its writer is good until the next begins. */
     static Writer at(FormatLevel level) {
       return level.has(FormatChange.COLUMN_PATCHES) ? ColumnWriter.begin() : new StepWriter();
+    }
+
+    /** The same for thousands of stretches, which may well be the lines of a matrix. */
+    static Writer forManyStretchesAt(FormatLevel level) {
+      return level.has(FormatChange.REPEAT_PATCHES) ? new RepeatWriter() : at(level);
     }
 
     /** Adds an amount to the word at an offset, which lies after those before it. */
@@ -185,6 +190,9 @@ public final class Patch {
     if (ColumnPatch.startsAt(in.array(), start)) {
       return Arrays.copyOfRange(in.array(), start, new ColumnPatch(in).walk(in, rowLength, 1));
     }
+    if (RepeatPatch.startsAt(in.array(), start)) {
+      return Arrays.copyOfRange(in.array(), start, new RepeatPatch(in).walk(in, rowLength, 1));
+    }
     int last = rowLength - WORD;
     int done = 0;
     while (true) {
@@ -251,6 +259,10 @@ public final class Patch {
     if (ColumnPatch.startsAt(patch, offset)) {
       var in = new Input(patch, offset, patch.length - offset);
       return new ColumnPatch(in).walk(row, length, sign);
+    }
+    if (RepeatPatch.startsAt(patch, offset)) {
+      var in = new Input(patch, offset, patch.length - offset);
+      return new RepeatPatch(in).walk(row, length, sign);
     }
     int last = length - WORD;
     int[] recent = new int[SLOTS];

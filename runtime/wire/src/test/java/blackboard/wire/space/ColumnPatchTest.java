@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnPatchTest {
   private final Random random = new Random(1);
@@ -28,7 +30,7 @@ class ColumnPatchTest {
     ByteBuffer after = ByteBuffer.wrap(before.clone()).order(ByteOrder.LITTLE_ENDIAN);
     int[] amounts = random.ints(1 << random.nextInt(8)).toArray();
     int widestGap = 1 << random.nextInt(10);
-    var patch = Patch.Writer.at(level);
+    var patch = random.nextBoolean() ? Patch.Writer.at(level) : Patch.Writer.forManyStretchesAt(level);
     for (int at = 0; ; ) {
       at += 4 * random.nextInt(widestGap) + (random.nextInt(50) == 0 ? random.nextInt(4) : 0);
       int words = random.nextInt(4) == 0 ? random.nextInt(1, 2 << random.nextInt(10)) : 1;
@@ -85,6 +87,29 @@ class ColumnPatchTest {
     assertThat(HexFormat.of().formatHex(thousandSevens(FormatLevel.NEWEST)))
         .isEqualTo("e100" + "040c04" + "02000301" + "0000ff".repeat(3) + "0000e7" + "07000000");
     assertThat(thousandSevens(FormatLevel.FLOOR)).hasSize(1005);
+  }
+
+  /** The lines have so many steps that the one before is just in reach, or just beyond it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, RepeatPatch.REACH, RepeatPatch.REACH + 1})
+  void aLineThatChangesAsTheOneBeforeTakesAFewBytes(int steps) {
+    int[] amounts = random.ints(steps, 1, 1 << 20).toArray();
+    int[] expected = new int[100 * 3 * steps];
+    int start = Codec.of(Counts.class).encode(new Counts(expected)).length - 4 * expected.length;
+    var writer = Patch.Writer.forManyStretchesAt(FormatLevel.NEWEST);
+    for (int at = 0; at < expected.length; at += 3) {
+      int amount = amounts[at / 3 % steps] + (at == 150 * steps ? 1 : 0);
+      writer.addToEach(start + 4 * at, 2, amount);
+      Arrays.fill(expected, at, at + 2, amount);
+    }
+    byte[] patch = writer.finish();
+
+    var split = new SplitValue(Codec.ofType(Counts.class), new Counts(new int[expected.length]));
+    Patch.applyInPlace(split, patch);
+    assertThat(((Counts) split.decode()).counts()).isEqualTo(expected);
+    if (steps <= RepeatPatch.REACH) {
+      assertThat(patch.length).isLessThan(40 + 20 * steps);
+    }
   }
 
   @Test
