@@ -46,6 +46,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A leader's modes, and what holds up a version](the-leaders-modes.md)
 - [A journal of patches](a-journal-of-patches.md)
 - [Patches in columns](patches-in-columns.md)
+- [Lines that repeat](lines-that-repeat.md)
 - [What is left of an update's cost, and of a hot task's](after-the-journal.md)
 
 ## Runs and versions
@@ -57,6 +58,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Letting runs overlap](runs-in-tiers.md)
 - [What a stage waits for](what-a-stage-waits-for.md)
 - [Letting a partition start when its own senders are done](working-ahead.md)
+- [Announcing a run as it ends](announcing-a-run-as-it-ends.md)
 - [Moving a served space to tiers](gaining-tiers.md)
 - [Paced runs](paced-runs.md)
 - [The order of writes](the-order-of-writes.md)
@@ -197,6 +199,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Two billion edges within every limit](two-billion-edges-within-limits.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Wide cells in tiles](wide-cells-in-tiles.md)
+- [A task in parts](a-task-in-parts.md)
 - [Following the top](following-the-top.md)
 - [Following only some partitions](following-some-partitions.md)
 - [What a lookup still costs](what-a-lookup-still-costs.md)

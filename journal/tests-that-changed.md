@@ -136,3 +136,10 @@ It also gave five weakened tests their strength back. All passed on the product 
 | `LimpingTest` | A leader and its followers slow down in one instant, and the lead may move once at most in 20 s. |
 | `RandomStopsTest` | The lower bound lets a car turn for nothing only at the first junction after a ban, and not anywhere later on its leg. On 300 towns the two bounds then met for 91% of 6,779 tours. Times beside main roads are still unchecked. |
 | Tiered random programs | The third of their revisions that may use `all()` draws it three times as often, so it is as common as before `inAnyOrder()`, though in fewer programs. 300 new seeds with the focus `tiers` passed. |
+
+## Wide cells in parts
+
+| Test | Now |
+|---|---|
+| `WideRepairTest` | Its cells also have 161 or 290 vertices, so that they span several blocks. That changes what each seed draws. Every other seed runs with helpers. |
+| `ColumnPatchTest` | Half of its random patches are in the form with repeats. |
