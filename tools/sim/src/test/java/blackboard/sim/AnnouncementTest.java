@@ -113,7 +113,8 @@ class AnnouncementTest {
     long run = serve();
     isLost = (from, mail) -> from == RIGHT && mail.phase().stage() >= STAGES - 1;
     script.runFor(SECONDS);
-    isLost = (from, mail) -> from == 0 && mail.message() instanceof Message.Progress(Signal.Probe _);
+    isLost =
+        (from, mail) -> from == 0 && mail.message() instanceof Message.Progress(Signal.Probe _);
     script.leader(script.partition(LEFT)).cutPower();
     var _ = script.space.write(new Note(LEFT));
     script.runFor(4 * SECONDS);

@@ -59,7 +59,9 @@ class WideRepairTest {
     }
   }
 
-  /** A list of the wrong class is enough to keep all parts on one core, and nothing would say so. */
+  /**
+   * A list of the wrong class is enough to keep all parts on one core, and nothing would say so.
+   */
   @Test
   void everyStepOfAWideCellIsOfferedToIdleCores() {
     var cells = new Cells(new SplittableRandom(1), 290, 290);

@@ -73,7 +73,8 @@ final class StoredTiles {
     int first = layout.index(v, strip);
     int end = layout.index(v, strip + 1);
     if (first < end && layout.isGapless(v, first, end)) {
-      System.arraycopy(lines, offset + first, tile, rowAt + layout.lane(v, first, end), end - first);
+      System.arraycopy(
+          lines, offset + first, tile, rowAt + layout.lane(v, first, end), end - first);
       return;
     }
     for (int index = first; index < end; index++) {

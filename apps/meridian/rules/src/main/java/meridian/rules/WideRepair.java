@@ -108,7 +108,8 @@ final class WideRepair {
     storeArcs(blocks, false, stored.down());
     long[] entries = Shifts.concat(rows.stream().map(some -> some.shifts).toList());
     Shifts.apply(entries, stored.clique());
-    return Optional.of(Edit.Retimed.ofShifts(shape.cell(), Shifts.folded(entries, shape.real() - shape.own())));
+    return Optional.of(
+        Edit.Retimed.ofShifts(shape.cell(), Shifts.folded(entries, shape.real() - shape.own())));
   }
 
   private List<ArcBlock> settleArcs() {

@@ -7,8 +7,8 @@ import java.util.Set;
 
 /**
  * Decides which closed versions may be read: those that every partition has reported closing, and
- * that none has {@link Cuts torn}. A torn one loses its {@link Ending}. A tier that has said
- * during a run that it can no longer tear it need not report its end.
+ * that none has {@link Cuts torn}. A torn one loses its {@link Ending}. A tier that has said during
+ * a run that it can no longer tear it need not report its end.
  *
  * <p>A tier closes a version only on a report that has settled the one before. So a new coordinator
  * need ask only about the newest.

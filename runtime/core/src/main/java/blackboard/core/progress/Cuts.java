@@ -7,7 +7,8 @@ package blackboard.core.progress;
  * partition stops waiting for that, the version is <i>torn</i>, and is never announced.
  *
  * @param waiting how they wait in the present phase
- * @param closed the newest version that none can tear any more: each has closed it, or logged its pass
+ * @param closed the newest version that none can tear any more: each has closed it, or logged its
+ *     pass
  * @param torn the newest version that any has torn, or -1
  */
 public record Cuts(Waiting waiting, long closed, long torn) {

@@ -65,7 +65,8 @@ final class Watched {
       startAllocated = running == 0 ? lastAllocated : before;
       return false;
     }
-    long cpu = (thread.isVirtual() ? sampledNanos() : cpuNanosOf(thread)) + budget.helpersNanos.get();
+    long cpu =
+        (thread.isVirtual() ? sampledNanos() : cpuNanosOf(thread)) + budget.helpersNanos.get();
     long allocated = allocated();
     lastAllocated = allocated;
     if (!timed) {

@@ -16,7 +16,8 @@ import java.util.Arrays;
  * word of four bytes, what was added to it, and names a recent amount instead of repeating it.
  *
  * <p>There are three forms, and every reader takes all. One who knows what has changed writes a
- * {@link ColumnPatch} or a {@link RepeatPatch} if the level allows. Rows that are compared give this one:
+ * {@link ColumnPatch} or a {@link RepeatPatch} if the level allows. Rows that are compared give
+ * this one:
  *
  * <pre>
  * | gap: 3 bits | amount: 5 bits | long gap, if any | new amount, if any |

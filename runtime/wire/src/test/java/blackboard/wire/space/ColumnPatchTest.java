@@ -30,7 +30,8 @@ class ColumnPatchTest {
     ByteBuffer after = ByteBuffer.wrap(before.clone()).order(ByteOrder.LITTLE_ENDIAN);
     int[] amounts = random.ints(1 << random.nextInt(8)).toArray();
     int widestGap = 1 << random.nextInt(10);
-    var patch = random.nextBoolean() ? Patch.Writer.at(level) : Patch.Writer.forManyStretchesAt(level);
+    var patch =
+        random.nextBoolean() ? Patch.Writer.at(level) : Patch.Writer.forManyStretchesAt(level);
     for (int at = 0; ; ) {
       at += 4 * random.nextInt(widestGap) + (random.nextInt(50) == 0 ? random.nextInt(4) : 0);
       int words = random.nextInt(4) == 0 ? random.nextInt(1, 2 << random.nextInt(10)) : 1;

@@ -112,7 +112,9 @@ public final class Trees {
   /** Also in {@link #META}, from level 7 on, at (this, type, number): {@link ParkedWrites}. */
   public static final long META_PARKED_WRITES = 160;
 
-  /** Also in {@link #META}, from level 7 on, at (this, 0, 0): a cut that is known to have passed. */
+  /**
+   * Also in {@link #META}, from level 7 on, at (this, 0, 0): a cut that is known to have passed.
+   */
   public static final long META_PASSED = 232;
 
   /** Like {@link #META_LIFTED}, from level 7 on: the tuples' {@link Arrival#number}s. */
