@@ -91,6 +91,41 @@ class MapPageTest {
   }
 
   @Test
+  void thePageShowsAProfileThatIsLoadedAndReleasedWhileANodeIsDown() throws Exception {
+    Browser.assumeInstalled();
+    Path town = Cluster.HOME.resolve("examples/town.osm");
+    Path van =
+        Files.writeString(folder.resolve("van.json"), "{\"name\":\"van\",\"like\":\"truck\"}");
+    Path lowered =
+        Files.writeString(
+            folder.resolve("lowered.osm"),
+            Files.readString(town)
+                .replace("v=\"North Road\"/>", "v=\"North Road\"/><tag k='maxheight' v='3'/>"));
+    try (var service = new MapService("map-page", town);
+        var page = new Browser(service.url + "/?from=1&to=9#7.0035,45,1e5")) {
+      page.awaitText("#directions", "North Road");
+      String byCar = page.text("#answer");
+      service.load(town.toString(), "--profile", van.toString(), "--partitions", "2").ok();
+      assertThat(service.load(town.toString(), "--profile", van.toString()).err())
+          .contains("add --replace");
+      page.awaitText("#profile", "van");
+      page.run(choose("profile", "van"));
+      page.awaitText("#directions", "North Road");
+      assertThat(page.text("#answer")).isNotEqualTo(byCar);
+
+      Cluster.shared().kill(1);
+      try {
+        service.release(lowered);
+        page.awaitText("#answer", "No route");
+        page.run(choose("profile", ""));
+        page.awaitText("#answer", byCar);
+      } finally {
+        Cluster.shared().restart();
+      }
+    }
+  }
+
+  @Test
   void thePageFollowsAJourneyThatADelayChanges() throws Exception {
     Browser.assumeInstalled();
     Path examples = Cluster.HOME.resolve("examples");

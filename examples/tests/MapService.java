@@ -18,7 +18,13 @@ final class MapService implements AutoCloseable {
   }
 
   void release(Path map) {
-    Command.run(meridian("load", map.toString(), "--replace")).ok();
+    load(map.toString(), "--replace").ok();
+  }
+
+  Command.Result load(String... arguments) {
+    ProcessBuilder load = meridian("load");
+    load.command().addAll(List.of(arguments));
+    return Command.run(load);
   }
 
   void loadTimetable(Path feed) {
@@ -38,9 +44,11 @@ final class MapService implements AutoCloseable {
   public void close() {
     process.destroyForcibly();
     Cluster.shared().client.drop(space);
-    Cluster.shared()
-        .client
-        .find(space + "-transit")
-        .ifPresent(it -> Cluster.shared().client.drop(it.name()));
+    for (String ending : List.of("-transit", "-van")) {
+      Cluster.shared()
+          .client
+          .find(space + ending)
+          .ifPresent(it -> Cluster.shared().client.drop(it.name()));
+    }
   }
 }
