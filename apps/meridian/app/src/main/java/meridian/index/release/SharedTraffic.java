@@ -66,6 +66,8 @@ public final class SharedTraffic {
   }
 
   /**
+   * Returns when the profile has it all.
+   *
    * @param isNew false after a release, when the profile lacks only the traffic of its new edges
    */
   public static void copy(
