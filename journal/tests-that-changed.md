@@ -143,3 +143,6 @@ It also gave five weakened tests their strength back. All passed on the product 
 |---|---|
 | `WideRepairTest` | Its cells also have 161 or 290 vertices, so that they span several blocks. That changes what each seed draws. Every other seed runs with helpers. |
 | `ColumnPatchTest` | Half of its random patches are in the form with repeats. |
+## A key is hot only from four samples
+
+`SpaceFiguresTest.aKeyIsNoLongerHotAfterAMinuteWithoutTasks` expected the key of a single task to be hot, which was the dashboard's fault. It now writes 1,000 tasks at that key, and first checks that 2,000 different keys give none.

@@ -222,6 +222,93 @@ class DashboardTest {
     assertThat(cluster.ok("explain", "--space", "failing")).contains(advice);
   }
 
+  /** The page's next surveys say what a function makes of the true ones. */
+  private void changeSurveys(String function) {
+    page.run(
+        """
+        window.trueFetch ??= fetch;
+        window.surveys = 0;
+        window.fetch = async (url, options) => {
+          const reply = await trueFetch(url, options);
+          if (url.pathname !== "/v1/cluster") return reply;
+          const cluster = await reply.json();
+          (%s)(cluster, surveys++);
+          return Response.json(cluster);
+        }\
+        """
+            .formatted(function));
+  }
+
+  @Test
+  void anIdleNodeThatDrainsOrIsSlowStaysInViewAmongMany() {
+    changeSurveys(
+        """
+        (cluster, n) => {
+          cluster.nodes = Array.from({length: 12}, (_, i) =>
+            ({...cluster.nodes[0], id: i + 1, cpu_seconds: i < 10 ? n : 0}));
+          Object.assign(cluster.nodes[10], {state: "draining", leading: 0, replicas: 7});
+          cluster.nodes[11].slow = "its disk lags";
+        }\
+        """);
+    page.await("surveys > 2");
+    assertThat(page.text("#nodes")).containsPattern("11\\t.*draining.*0 of 7\\t.*\\n12\\t.*slow");
+    assertThat(page.text("#node-count")).contains("12 of 12 up; amber is draining or slow");
+    page.run(
+        "document.querySelector('#node-tiles .warn:last-child').dispatchEvent(new Event('pointerover', {bubbles: true}))");
+    page.awaitText("#node", "its disk lags");
+  }
+
+  @Test
+  void leadsThatMoveRaiseNoAlarmAndOneThatStaysAwayDoes() {
+    page.awaitText("#health", "healthy");
+    page.run(
+        """
+        window.pills = [];
+        const pill = document.querySelector("#health");
+        new MutationObserver(() => pills.push(pill.textContent)).observe(pill, {childList: true})\
+        """);
+    String losing =
+        "(cluster, n) => { cluster.available = false; cluster.spaces.find((it) => it.name === 'failing').partitions[%s].leader = 0; }";
+    changeSurveys(losing.formatted("n % 4"));
+    page.await("surveys > 3");
+    assertThat(page.run("pills").toString()).doesNotContain("unavailable");
+
+    changeSurveys(losing.formatted("0"));
+    page.awaitText("#health", "partly unavailable");
+  }
+
+  static class LongNames extends Failing {
+    record AVeryLongNameOfATypeThatNoBoxHasRoomFor(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      super.define(rules);
+      var bag =
+          rules.bag(
+              AVeryLongNameOfATypeThatNoBoxHasRoomFor.class, rules.hashed(Long.class), it -> it.id);
+      rules.rule("a rule whose name goes on ".repeat(3), bag).fire((_, _) -> {});
+    }
+  }
+
+  @Test
+  void aFilterOutlastsADeployAndLongNamesFitTheirBoxesOnAPhone() {
+    space.write(List.of(new Note(1), new Book(5, BigDecimal.ONE, 1, "a"), new Note(2)));
+    choose("Note");
+    filter("id", "2");
+    cluster.client.deploy("failing", LongNames.class, Deployment.DEFAULT);
+    page.resize(390, 800);
+    page.await("document.querySelector('#graph').textContent.includes('HasRoomFor')");
+
+    assertThat(page.run("[type.value, filters.firstChild.value].join()").asString())
+        .isEqualTo("Note,2");
+    page.await(
+        """
+        [...document.querySelectorAll('#graph rect')].every((box) =>
+          box.nextSibling.getBBox().width <= box.getBBox().width
+            && box.nextSibling.getBoundingClientRect().height >= 11)\
+        """);
+  }
+
   private void filter(String field, String value) {
     page.run("document.querySelector('[placeholder=%s]').value = '%s'".formatted(field, value));
   }

@@ -82,6 +82,7 @@ class MapPageTest {
       page.awaitText("#directions", "North Road");
       assertThat(page.run(incidents).asString()).doesNotContain("map-2-3");
 
+      goesBackToAnEarlierRoute(page);
       keepsItsAreasInItsAddress(page, service);
       closesALongSegmentAndLeavesOthersClosuresAlone(page, service);
       routesBetweenIdsOnAPhone(page, service);
@@ -152,6 +153,17 @@ class MapPageTest {
       page.awaitText("#answer", "to 09:00");
       assertThat(page.text("#change")).contains("to 08:30");
     }
+  }
+
+  private static void goesBackToAnEarlierRoute(Browser page) {
+    String first = page.text("#answer");
+    page.click("#directions a");
+    page.run("document.querySelector('#write').textContent = 'No road was found there.'");
+    page.run(press(""));
+    page.awaitText("#answer", "Now click where to go.");
+    assertThat(page.text("#write")).isEmpty();
+    page.run("history.back()");
+    page.awaitText("#answer", first);
   }
 
   private static void keepsItsAreasInItsAddress(Browser page, MapService service) {

@@ -16,8 +16,8 @@ class SecuredDashboardTest {
     Browser.assumeInstalled();
     ok("credentials", "keys");
     try {
-      ok("cluster", "up", "--nodes", "1", "--port", "0", "--memory", "600");
-      for (String space : List.of("ours", "theirs")) {
+      ok("cluster", "up", "--nodes", "1", "--port", "0", "--memory", "600m");
+      for (String space : List.of("another", "ours", "theirs")) {
         ok("deploy", "--space", space, "--partitions", "1", Cluster.HOME + "/examples/Bank.java");
       }
       ok("write", "--space", "ours", "Account", "{\"id\":1,\"balance\":987654321}");
@@ -35,6 +35,9 @@ class SecuredDashboardTest {
         page.awaitText("#silent", "reader");
         assertThat(page.run("document.body.textContent").asString())
             .doesNotContain("987654321", "table of 1");
+
+        page.open(url.replace("//", "//user:" + token + "@"));
+        page.awaitText("#tuples", "987654321");
       }
     } finally {
       ok("cluster", "down");

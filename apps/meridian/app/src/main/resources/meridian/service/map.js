@@ -39,6 +39,8 @@ const state = {
   transitRun: 0,
   // What the status says of each profile but the car. `run` is the chosen one's.
   profiles: {},
+  // The part of the address that the ends and the choices are those of.
+  query: "",
   bounds: null,
   isMap: false,
   roads: [],
@@ -318,8 +320,7 @@ const loadRoute = coalesced(async () => {
   const route = await fetchRoute(ends).catch((error) => {
     // Asking again would not mend a mistake in the ends.
     if (error.cause !== 400 && error.cause !== 404) throw error;
-    // The page has no way to give a radius.
-    if (ends === state.ends) setEnds([], error.message.replace(", or give a larger radius", ""));
+    if (ends === state.ends) setEnds([], error.message);
   });
   const notes = route && !route.steps ? await describeEnds(route, ends) : "";
   const hasTurns = route?.reachable && state.isMap && !route.steps;
@@ -398,9 +399,11 @@ function saveAddress() {
     .filter(([, value]) => value)
     .map(([name, value]) => `${name}=${value}`);
   history.replaceState(null, "", `?${query.join("&")}${location.hash}`);
+  state.query = location.search;
 }
 
 function followQuery() {
+  state.query = location.search;
   const query = new URLSearchParams(location.search);
   listProfiles(encodeURIComponent(query.get("profile") ?? ""));
   for (const id of CHOICES) {
@@ -415,6 +418,8 @@ function followQuery() {
 const chooseEnds = (ends) => setEnds(ends, ends.length === 1 ? "Now click where to go." : "…");
 
 function pickEnd(x, y) {
+  element("write").textContent = "";
+  state.stillClosed = null;
   chooseEnds([...(state.ends.length === 1 ? state.ends : []), toDegrees(x, y)]);
   saveAddress();
   loadRoute();
@@ -653,6 +658,13 @@ for (const [target, type, show] of [
     moved();
   });
 }
+// A click on a direction makes an entry in the history, and the entries' routes may differ.
+addEventListener("popstate", () => {
+  if (location.search === state.query) return;
+  Object.assign(state, { run: -1, roadsRun: -1 });
+  setEnds([], "");
+  followQuery();
+});
 addEventListener("resize", () => {
   size = canvas.getBoundingClientRect();
   moved();

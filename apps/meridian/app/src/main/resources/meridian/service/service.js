@@ -10,8 +10,10 @@ export async function call(target, timeoutMs = LOOKUP_TIMEOUT_MS, { reviver, ...
   const url = new URL(target, location.origin);
   const response = await fetch(url, { ...options, signal }).catch(silence);
   const reply = JSON.parse(await response.text().catch(silence), reviver);
-  if (!response.ok) throw new Error(reply.message, { cause: response.status });
-  return reply;
+  if (response.ok) return reply;
+  // The page has no way to give a radius.
+  const message = reply.message.replace(", or give a larger radius", "");
+  throw new Error(message, { cause: response.status });
 }
 
 export const isSilence = (error) => error instanceof Silence;

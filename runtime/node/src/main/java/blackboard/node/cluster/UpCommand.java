@@ -1,5 +1,9 @@
 package blackboard.node.cluster;
 
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.ITypeConverter;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import blackboard.node.command.CommandException;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +39,8 @@ final class UpCommand implements Runnable {
   @Option(
       names = "--memory",
       paramLabel = "MB",
-      description = "For each node's process. Default: a share of the machine.")
+      converter = Megabytes.class,
+      description = "For each node's process, as 512, 512m or 2g. Default: a share of the machine.")
   private long memoryMegabytes;
 
   @Option(
@@ -43,6 +48,17 @@ final class UpCommand implements Runnable {
       paramLabel = "N",
       description = "For each node. Default: a share of the machine.")
   private int cores;
+
+  static final class Megabytes implements ITypeConverter<Long> {
+    private static final Pattern FORM = Pattern.compile("(?i)(\\d{1,9})(?:([mg])i?b?)?");
+
+    @Override
+    public Long convert(String text) {
+      Matcher size = FORM.matcher(text);
+      if (!size.matches()) throw new TypeConversionException("give a size such as 512m or 2g");
+      return Long.parseLong(size.group(1)) << ("g".equalsIgnoreCase(size.group(2)) ? 10 : 0);
+    }
+  }
 
   @Override
   public void run() {

@@ -158,6 +158,7 @@ final class Survey {
   private static Map<String, Object> describe(Member member, @Nullable NodeStatus status) {
     Map<String, Object> node = describe(member, status != null);
     if (status != null) {
+      status.fitness().slowness().ifPresent(how -> node.put("slow", how));
       status
           .fitness()
           .unfit()

@@ -8,6 +8,7 @@ const REFRESH_MS = 1000;
 // A refresh calls every node and every partition, so a large cluster is refreshed less often.
 const MS_PER_CALL = 2.5;
 const NODE_ROWS = 8;
+const MOST_NOTABLE_ROWS = 40;
 const HOT_KEY_ROWS = 5;
 const PROBLEM_LINES = 5;
 const MANY_TILES = 120;
@@ -20,12 +21,17 @@ const chosenSpace = () => new URLSearchParams(location.hash.slice(1)).get("space
 
 /** The space that the page is about, even if it has been dropped. */
 let spaceName = null;
-let pointedPartition = -1;
+/** The tile that was last pointed at in each box. */
+const pointed = { node: -1, partition: -1 };
+/** The spaces that the page's token may not see, which it shows only when asked. */
+const forbidden = new Set();
 let program = null;
 let servingNode = 0;
 let answers = true;
 /** The last picture of the cluster, and when it came. */
 let seen = null;
+/** What had no leader in the last survey. */
+let leaderless = null;
 let samples = new Map();
 let lastStats = null;
 
@@ -82,6 +88,16 @@ function verdict(cluster) {
   return isSound ? ["good", "healthy"] : ["warn", "degraded"];
 }
 
+/** Whether all that lacks a leader may only be between two, as in every drain. */
+function isPassing(cluster) {
+  const before = leaderless;
+  const partitions = cluster.spaces.flatMap((space) =>
+    space.partitions.flatMap((each, i) => (each.leader ? [] : [`${i} of ${space.name}`])),
+  );
+  leaderless = new Set(cluster.available || partitions.length ? partitions : ["control"]);
+  return before !== null && leaderless.size > 0 && leaderless.isDisjointFrom(before);
+}
+
 function showHealth(cluster) {
   showPill(...verdict(cluster));
   const lines = cluster.problems.slice(0, PROBLEM_LINES);
@@ -98,21 +114,32 @@ function showNodes(cluster) {
   if (byId("hot-card").parentNode !== column) column.append(byId("hot-card"));
   const nodes = cluster.nodes.map((node) => ({
     ...node,
+    state: node.slow && node.state === "up" ? "slow" : node.state,
     used: rate(`node ${node.id}`, node.cpu_seconds),
   }));
-  const isOut = (node) => node.state === "down" || node.state === "unfit";
-  const up = nodes.filter((node) => !isOut(node)).length;
+  const alarm = (node) => ({ down: 3, unfit: 3, draining: 2, slow: 1 })[node.state] ?? 0;
+  const up = nodes.filter((node) => alarm(node) < 3).length;
+  const areMany = nodes.length > NODE_ROWS;
+  const legend = "; amber is draining or slow, red is down; those and the busiest are listed";
   byId("node-count").textContent = nodes.some((node) => node.state === "unknown")
     ? `${nodes.length} members`
-    : `${up} of ${nodes.length} up${nodes.length > NODE_ROWS ? "; those down or busiest first" : ""}`;
+    : `${up} of ${nodes.length} up${areMany ? legend : ""}`;
   const tiles = nodes.map((node) => ({
     label: node.id,
-    title: `node ${node.id} at ${node.address}: ${node.state}, ${node.used.toFixed(1)} cores`,
-    state: { down: "bad", unfit: "bad", draining: "warn", up: "", unknown: "" }[node.state],
+    title: [
+      `Node ${node.id} at ${node.address}: ${node.state}`,
+      "leading" in node && `${node.used.toFixed(1)} cores, leads ${node.leading} of ${node.replicas}`,
+      node.unfit ?? node.slow,
+    ]
+      .filter(Boolean)
+      .join("; "),
+    state: ["", "warn", "warn", "bad"][alarm(node)],
     busy: node.used / node.cores,
   }));
-  fillTiles("node-tiles", nodes.length > NODE_ROWS ? tiles : []);
-  if (nodes.length > NODE_ROWS) nodes.sort((a, b) => isOut(b) - isOut(a) || b.used - a.used);
+  fillTiles("node-tiles", areMany ? tiles : []);
+  showPointed("node");
+  if (areMany) nodes.sort((a, b) => alarm(b) - alarm(a) || b.used - a.used);
+  const notable = Math.min(MOST_NOTABLE_ROWS, nodes.filter(alarm).length);
   const figures = (node) => [
     `${node.used.toFixed(1)} of ${node.cores}`,
     `${node.leading} of ${node.replicas}`,
@@ -122,7 +149,7 @@ function showNodes(cluster) {
     byId("nodes"),
     ["node", "address", "state", "cores", "leads", "stored"],
     nodes
-      .slice(0, NODE_ROWS)
+      .slice(0, Math.max(NODE_ROWS, notable))
       .map((node) => [
         node.id,
         node.address,
@@ -135,7 +162,7 @@ function showNodes(cluster) {
 /** Nothing of one space may stand under another's name, even if that one never answers. */
 function forgetSpace() {
   program = null;
-  pointedPartition = -1;
+  pointed.partition = -1;
   for (const id of ["figures", "silent", "graph", "hot"]) byId(id).replaceChildren();
   byId("waiting").textContent = "Asking the partitions…";
   showPartitions([]);
@@ -145,7 +172,8 @@ function forgetSpace() {
 
 /** Returns the space that is chosen, if there is any. */
 function showSpaces(cluster) {
-  const wanted = chosenSpace() || spaceName || cluster.spaces[0]?.name;
+  const first = cluster.spaces.find((each) => !forbidden.has(each.name)) ?? cluster.spaces[0];
+  const wanted = chosenSpace() || (!forbidden.has(spaceName) && spaceName) || first?.name;
   const chosen = cluster.spaces.find((each) => each.name === wanted);
   if (wanted !== spaceName || !chosen) forgetSpace();
   spaceName = wanted;
@@ -230,12 +258,13 @@ function showPartitions(placements, stats) {
     };
   });
   fillTiles("partition-tiles", tiles);
-  showPointedPartition();
+  showPointed("partition");
 }
 
-function showPointedPartition() {
-  byId("partition").textContent =
-    byId("partition-tiles").children[pointedPartition]?.title ?? "Point at one for its details.";
+function showPointed(kind) {
+  const tiles = byId(`${kind}-tiles`).children;
+  byId(kind).textContent =
+    tiles[pointed[kind]]?.title ?? (tiles.length ? "Point at one for its details." : "");
 }
 
 function showHotKeys(stats) {
@@ -280,6 +309,7 @@ async function showSpace(space) {
 }
 
 function showSpaceUnknown(space, error) {
+  if (error.cause === 403) forbidden.add(space.name);
   showPartitions(space.partitions);
   document.body.classList.add("space-stale");
   byId("figures").replaceChildren();
@@ -294,7 +324,7 @@ async function refresh() {
   if (!answers) return 0;
   seen = { cluster, at: Date.now() };
   document.body.classList.remove("stale");
-  showHealth(cluster);
+  if (!isPassing(cluster)) showHealth(cluster);
   showNodes(cluster);
   const space = showSpaces(cluster);
   if (space) await showSpace(space).catch((error) => showSpaceUnknown(space, error));
@@ -322,7 +352,8 @@ function showFailure(error) {
   const lines = [element("li", `${name}: ${error.message}`)];
   if (seen) {
     lines.push(element("li", `What is shown is from ${clock(seen.at)}.`));
-    const links = linksToOthers();
+    // Every node would refuse the same token.
+    const links = error.cause === 401 ? [] : linksToOthers();
     if (links.length) lines.push(element("li", "Try another node: ", ...links));
     showNodes(withUnknownStates(seen.cluster));
     showParkedUnknown("this page is out of date.");
@@ -373,11 +404,13 @@ async function start() {
   }
 }
 
-byId("partition-tiles").onpointerover = (event) => {
-  if (!event.target.title) return;
-  pointedPartition = [...event.currentTarget.children].indexOf(event.target);
-  showPointedPartition();
-};
+for (const kind of Object.keys(pointed)) {
+  byId(`${kind}-tiles`).onpointerover = (event) => {
+    if (!event.target.title) return;
+    pointed[kind] = [...event.currentTarget.children].indexOf(event.target);
+    showPointed(kind);
+  };
+}
 // A hidden page is not refreshed, so what it shows on its return is old.
 document.addEventListener("visibilitychange", () => {
   if (!document.hidden) return;

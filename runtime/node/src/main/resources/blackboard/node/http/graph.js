@@ -7,6 +7,7 @@ const TYPE_WIDTH = 150;
 const RULE_WIDTH = 280;
 const CAPTION_HEIGHT = 28;
 const OTHERS_PER_ROW = 5;
+const CHARACTER_WIDTH = 8.5;
 
 function shape(tag, attributes, text = "") {
   const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -15,11 +16,20 @@ function shape(tag, attributes, text = "") {
   return made;
 }
 
+/** A name that is too long loses its middle, since long names often differ only at an end. */
+function label(x, y, width, name) {
+  const half = Math.floor(width / CHARACTER_WIDTH / 2);
+  const text = name.length > 2 * half ? `${name.slice(0, half)}…${name.slice(1 - half)}` : name;
+  const made = shape("text", { x, y }, text);
+  if (text !== name) made.append(shape("title", {}, name));
+  return made;
+}
+
 function box(x, y, width, title, detail, kind) {
   const middle = x + width / 2;
   return [
     shape("rect", { x, y: y - BOX_HEIGHT / 2, width, height: BOX_HEIGHT, rx: 7, class: kind }),
-    shape("text", { x: middle, y: y - 3 }, title),
+    label(middle, y - 3, width, title),
     shape("text", { x: middle, y: y + 14, class: "quiet" }, detail),
   ];
 }

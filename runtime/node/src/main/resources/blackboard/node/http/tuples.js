@@ -111,11 +111,12 @@ function start(reading) {
 
 const readFirstPage = () => start(() => read(templateUrl("")("page_size", PAGE_SIZE), true));
 
-function chooseType() {
+function chooseType(filters = new FormData()) {
   const inputs = chosenType().fields.map((field) =>
     Object.assign(element("input"), {
       // The prefix keeps it from being taken for an option, such as page_size.
       name: `field.${field.name}`,
+      value: filters.get(`field.${field.name}`) ?? "",
       placeholder: field.name,
       ariaLabel: field.name,
       title: field.type,
@@ -130,11 +131,14 @@ function chooseType() {
 export function followTuples(latest, counts, isNewProgram) {
   program = latest;
   if (isNewProgram) {
+    // It is hidden whenever the space changes, so what it has now outlasts only a deploy.
+    const was = byId("browse").hidden ? null : byId("type").value;
+    const kept = program.types.findIndex((type) => type.name === was);
+    const filled = program.types.findIndex((type) => counts[type.name] > 0);
     byId("browse").hidden = false;
     byId("type").replaceChildren(...program.types.map((type) => element("option", type.name)));
-    const filled = program.types.findIndex((type) => counts[type.name] > 0);
-    byId("type").selectedIndex = Math.max(0, filled);
-    chooseType();
+    byId("type").selectedIndex = Math.max(0, kept < 0 ? filled : kept);
+    chooseType(kept < 0 ? undefined : new FormData(byId("browse")));
   } else if (repeat && isSmall() && Date.now() >= repeat.due) {
     repeat.run();
   }
@@ -145,7 +149,7 @@ export function forgetTuples() {
   clear("Unknown.");
 }
 
-byId("type").onchange = chooseType;
+byId("type").onchange = () => chooseType();
 byId("explain").onclick = () => start(() => explain(templateUrl("/explain"), 0));
 byId("next").onclick = () => start(shown.next);
 byId("browse").onsubmit = (event) => {

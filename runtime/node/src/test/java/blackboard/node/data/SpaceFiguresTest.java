@@ -2,6 +2,8 @@ package blackboard.node.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import java.util.Collections;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Deployment;
@@ -38,7 +40,10 @@ class SpaceFiguresTest {
   void aKeyIsNoLongerHotAfterAMinuteWithoutTasks() {
     try (Embedded node = Embedded.start()) {
       Space space = node.deploy(new First());
-      space.write(new First.Job(1));
+      space.write(LongStream.range(2, 2000).mapToObj(First.Job::new).toList());
+      assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
+      assertThat(SpaceFigures.gather(space.async()).join().hotKeys()).isEmpty();
+      space.write(Collections.nCopies(1000, new First.Job(1)));
       assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
       assertThat(SpaceFigures.gather(space.async()).join().hotKeys()).hasSize(1);
       node.advance(Duration.ofMinutes(1));

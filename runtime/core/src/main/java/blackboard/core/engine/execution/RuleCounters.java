@@ -30,6 +30,10 @@ public final class RuleCounters {
   private static final long IDLE_MILLIS = 60_000;
 
   private static final int SAMPLES = 128;
+
+  /** Any key can be sampled once or twice. */
+  private static final int LEAST_HOT_SAMPLES = 4;
+
   private static final int HOT_KEYS = 5;
   private static final int MAX_KEY_CHARS = 200;
 
@@ -150,6 +154,7 @@ public final class RuleCounters {
     }
     var hot = new ArrayList<Reply.HotKey>();
     for (var count : counts.entrySet()) {
+      if (count.getValue() < LEAST_HOT_SAMPLES) continue;
       List<String> name = count.getKey();
       hot.add(new Reply.HotKey(name.get(0), name.get(1), (double) count.getValue() / total));
     }
