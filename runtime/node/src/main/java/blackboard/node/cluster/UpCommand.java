@@ -1,16 +1,16 @@
 package blackboard.node.cluster;
 
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import blackboard.node.command.CommandException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** Creates a local cluster, or starts the nodes of one that are down. */
 @Command(

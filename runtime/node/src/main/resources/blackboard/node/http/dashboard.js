@@ -128,7 +128,8 @@ function showNodes(cluster) {
     label: node.id,
     title: [
       `Node ${node.id} at ${node.address}: ${node.state}`,
-      "leading" in node && `${node.used.toFixed(1)} cores, leads ${node.leading} of ${node.replicas}`,
+      "leading" in node &&
+        `${node.used.toFixed(1)} cores, leads ${node.leading} of ${node.replicas}`,
       node.unfit ?? node.slow,
     ]
       .filter(Boolean)

@@ -2,15 +2,15 @@ package blackboard.node.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
-import java.util.Collections;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SpaceFiguresTest {

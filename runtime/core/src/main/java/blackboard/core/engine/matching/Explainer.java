@@ -85,7 +85,9 @@ public record Explainer(
         input.key() == null ? rule.trigger().rawKeyOf(trigger) : input.key().apply(trigger);
     return "missing input: it waits for %s %s at %s %s"
         .formatted(
-            input.suits() != null ? "a suitable" : input.type().name().matches("[AEIO].*") ? "an" : "a",
+            input.suits() != null
+                ? "a suitable"
+                : input.type().name().matches("[AEIO].*") ? "an" : "a",
             input.type().name(),
             input.kind() == InputDef.Kind.TAKE_ANY ? "one of the keys" : "key",
             key);
