@@ -212,6 +212,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Directions that a driver can follow](directions-that-can-be-followed.md)
 - [Turning round](turning-round.md)
 - [Timetables: reports as rows, and a search in the service](timetables.md)
+- [Profiles: a space for each, and one feed for those that drive](profiles.md)
 
 ## Meridian's speed
 

@@ -38,23 +38,36 @@ final class SizeLimits {
 
   private SizeLimits() {}
 
-  /** Of the forms of each limit's key, the most specific counts. */
+  /** A limit that names the profile's own key takes the place of the others. */
   static Verdict judge(Map<String, String> tags, Profile profile, String direction) {
     if (tags.keySet().stream().noneMatch(key -> key.startsWith("max"))) {
       return Verdict.OPEN;
     }
-    String own = ":" + profile.ownKey();
     Verdict verdict = Verdict.OPEN;
     for (Limit limit : LIMITS) {
-      String key =
-          Stream.of(own + ":" + direction, own, ":" + direction)
-              .map(limit.key()::concat)
-              .filter(tags::containsKey)
-              .findFirst()
-              .orElse(limit.key());
-      verdict = verdict.and(judge(tags, profile, key, limit.measure()));
+      List<String> keys = keysOf(limit.key() + ":" + profile.ownKey(), tags, direction);
+      if (keys.isEmpty()) {
+        keys =
+            Stream.concat(
+                    Stream.of(""),
+                    Stream.concat(profile.modes().stream(), profile.barredWith().stream())
+                        .map(":"::concat))
+                .flatMap(mode -> keysOf(limit.key() + mode, tags, direction).stream())
+                .toList();
+      }
+      for (String key : keys) {
+        verdict = verdict.and(judge(tags, profile, key, limit.measure()));
+      }
     }
     return verdict;
+  }
+
+  /** A key's forms for the whole way and for its lanes, each for this direction if it has that. */
+  private static List<String> keysOf(String key, Map<String, String> tags, String direction) {
+    return Stream.of(key, key + ":lanes")
+        .map(form -> tags.containsKey(form + ":" + direction) ? form + ":" + direction : form)
+        .filter(tags::containsKey)
+        .toList();
   }
 
   /** By the width of the way or opening itself. */
@@ -72,15 +85,17 @@ final class SizeLimits {
       Profile profile,
       String key,
       ToDoubleFunction<Profile.Size> measure) {
-    String limits = tags.get(key);
-    for (String limit : limits == null ? new String[0] : limits.split(";", -1)) {
-      boolean isLow = key.startsWith("maxheight") && limit.equals("below_default");
-      double amount = isLow ? LOW_METRES : amount(limit);
-      if (amount > 0 && amount < measure.applyAsDouble(profile.size())) {
-        return Verdict.closed("that " + profile.one() + " is too large or heavy for", tags, key);
-      }
-    }
-    return Verdict.OPEN;
+    String lanes = tags.get(key);
+    double size = measure.applyAsDouble(profile.size());
+    return lanes != null && Stream.of(lanes.split("\\|", -1)).allMatch(it -> bars(key, it, size))
+        ? Verdict.closed("that " + profile.one() + " is too large or heavy for", tags, key)
+        : Verdict.OPEN;
+  }
+
+  private static boolean bars(String key, String limits, double size) {
+    return Stream.of(limits.split(";", -1))
+        .mapToDouble(it -> key.startsWith("maxheight") && it.equals("below_default") ? LOW_METRES : amount(it))
+        .anyMatch(amount -> amount > 0 && amount < size);
   }
 
   /** Whether a tag is a limit with a number that means nothing here, and so admits the profile. */

@@ -246,6 +246,17 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
             .filter(tags::containsKey)
             .findFirst()
             .orElse("oneway");
+    Stream<String> others =
+        key.equals("oneway:" + profile.ownKey())
+            ? Stream.empty()
+            : profile.barredWith().stream().map("oneway:"::concat).filter(tags::containsKey);
+    return Stream.concat(Stream.of(key), others)
+        .map(each -> oneWay(tags, profile, direction, each))
+        .reduce(Verdict.OPEN, Verdict::and);
+  }
+
+  private static Verdict oneWay(
+      Map<String, String> tags, Profile profile, String direction, String key) {
     if (key.equals("oneway")
         && (profile.walks() || (!profile.drives() && hasContraflow(tags, profile)))) {
       return Verdict.OPEN;

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import meridian.osm.Profile;
+import meridian.index.traffic.TrafficRows;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
@@ -13,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,7 @@ final class Incidents {
       var asked = IncidentRequest.of(call.body());
       return index
           .rows(wanted)
-          .incident(idOf(name), name, asked.ends(), endMillis(asked.ttlSeconds()), excused);
+          .incident(idOf(call, name), name, asked.ends(), endMillis(asked.ttlSeconds()), excused);
     };
   }
 
@@ -85,16 +86,16 @@ final class Incidents {
             members -> Profiles.all(members.stream().map(it -> edgesOf(it, call)).toList()))
         .thenComposeAsync(
             known ->
-                known.stream().allMatch(BitSet::isEmpty)
+                known.isEmpty()
                     ? CompletableFuture.failedFuture(failure)
                     : save(
                         call,
                         to,
-                        beginning(call, name, i -> known.stream().anyMatch(it -> it.get(i)))),
+                        beginning(call, name, i -> known.stream().anyMatch(it -> it[i] != TrafficRows.UNKNOWN))),
             call.executor());
   }
 
-  private static CompletableFuture<BitSet> edgesOf(Profiles.Member member, HttpCall call) {
+  private static CompletableFuture<int[]> edgesOf(Profiles.Member member, HttpCall call) {
     return member
         .link()
         .mirror()
@@ -107,12 +108,12 @@ final class Incidents {
                     view ->
                         RoadIndex.of(view)
                             .rows(_ -> true)
-                            .loadedAmong(IncidentRequest.of(call.body()).ends())));
+                            .states(IncidentRequest.of(call.body()).ends())));
   }
 
   /** Ending an unknown incident succeeds, since it may just have ended by itself. */
   private CompletableFuture<Response> end(HttpCall call) {
-    long id = idOf(name(call));
+    long id = idOf(call, name(call));
     Writer.Translator ending =
         (index, wanted) ->
             TrafficBatch.ofTuples(1, wanted, _ -> IncidentReport.ending(index.catalog().map(), id));
@@ -160,8 +161,14 @@ final class Incidents {
     return name;
   }
 
+  /** One that is put for a profile alone has another id than any that the car shares with it. */
+  private static long idOf(HttpCall call, String name) {
+    boolean isShared = Profiles.isCar(call.query(Profiles.PARAMETER).orElse(Profile.CAR));
+    return idOf(isShared ? name : name + "\n");
+  }
+
   /** It is below the largest long, so that a range of rows can have them all. */
-  private static long idOf(String name) {
+  static long idOf(String name) {
     return ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(StandardCharsets.UTF_8))).getLong()
         >>> 2;
   }
@@ -175,7 +182,10 @@ final class Incidents {
     return link.profiles.longJob(
         call,
         view -> {
-          Incident incident = view.get(Incident.class, Catalog.KEY, idOf(name));
+          Incident incident = view.get(Incident.class, Catalog.KEY, idOf(call, name));
+          if (incident == null) {
+            incident = view.get(Incident.class, Catalog.KEY, idOf(name));
+          }
           if (incident == null) {
             throw new HttpError(
                 404, "unknown_incident", "there is no incident " + name + ", or it has ended");

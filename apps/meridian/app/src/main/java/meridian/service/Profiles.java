@@ -2,6 +2,7 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import blackboard.client.Blackboard;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
@@ -58,6 +59,7 @@ final class Profiles implements AutoCloseable {
   /** By name, the rows that were listed when their spaces were found to have been dropped. */
   private final Map<String, ProfileRow> dropped = new ConcurrentHashMap<>();
 
+  private final Map<ProfileRow, Thread> concords = new HashMap<>();
   private CompletableFuture<?> watching = completedFuture(true);
   private boolean closed;
 
@@ -255,7 +257,29 @@ final class Profiles implements AutoCloseable {
         cars + rows.stream().filter(this::mayHaveSpace).mapToLong(ProfileRow::edgeCount).sum();
     car.useShareOfCache((double) cars / edgeCount);
     rows.forEach(row -> link(row).useShareOfCache((double) row.edgeCount() / edgeCount));
+    keepConcords(rows.stream().filter(it -> it.served() && it.isFed()).toList());
     return true;
+  }
+
+  /** It takes caches that have been filled with the whole of both maps. */
+  private synchronized void keepConcords(List<ProfileRow> rows) {
+    List<ProfileRow> wanted =
+        closed || car.regions() != null || !car.isWarm()
+            ? List.of()
+            : rows.stream().filter(row -> link(row).isWarm()).toList();
+    concords.forEach((row, thread) -> {
+      if (!wanted.contains(row)) thread.interrupt();
+    });
+    concords.keySet().retainAll(wanted);
+    for (ProfileRow row : wanted) {
+      concords.computeIfAbsent(
+          row,
+          _ ->
+              Thread.ofPlatform()
+                  .daemon()
+                  .name("concord")
+                  .start(new Concord(car, new Member(row, link(row)))::keep));
+    }
   }
 
   private boolean mayHaveSpace(ProfileRow row) {
@@ -308,6 +332,7 @@ final class Profiles implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    keepConcords(List.of());
     links.values().forEach(SpaceLink::leave);
   }
 }

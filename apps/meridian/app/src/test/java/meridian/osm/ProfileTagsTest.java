@@ -45,6 +45,15 @@ class ProfileTagsTest {
           maxweight:forward=7.5 > OO CO OO OO
           maxweightrating:hgv=3.5 > OO CC OO OO
           maxweight=7.5,maxweight:hgv=none > OO OO OO OO
+          maxweight:goods=3.5 > OO CC OO OO
+          maxheight:lanes=3|3 > OO CC OO OO
+          maxheight:lanes=3| > OO OO OO OO
+          maxheight:lanes:forward=3|4.2 > OO OO OO OO
+          maxheight:physical:lanes:backward=3|3.5 > OO OC OO OO
+          hgv=yes,hgv_articulated=no > OO CC OO OO
+          oneway:motorcar=yes > OC OC OO OO
+          oneway:motorcar=yes,oneway:hgv=no > OC OO OO OO
+          oneway=yes,oneway:motorcar=no > OO OC OC OO
           maxaxleload=10 > OO CC OO OO
           maxlength=12 > OO CC OO OO
           width=2.4 > OO CC OO OO

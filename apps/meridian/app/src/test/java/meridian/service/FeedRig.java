@@ -78,7 +78,11 @@ final class FeedRig implements AutoCloseable {
 
   /** Starts a service, which gets all requests from now on. */
   Service serve(Consumer<String> log) throws IOException, InterruptedException {
-    services.add(new Service(node.client(), SPACE, Service.Options.privately(false), log));
+    return serve(SPACE, false, log);
+  }
+
+  Service serve(String space, boolean warm, Consumer<String> log) throws IOException, InterruptedException {
+    services.add(new Service(node.client(), space, Service.Options.privately(warm), log));
     return services.getLast();
   }
 

@@ -3,6 +3,8 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
 import java.util.List;
@@ -153,6 +155,33 @@ class ProfilesTest {
     rig.serve(_ -> {});
     assertThat(rig.ok("POST /v1/traffic", "1,2,70000", KEY, "late")).isEqualTo(late);
     assertThat(route("truck", 1, 2).path("time").asLong()).isEqualTo(80_000);
+  }
+
+  /** A service of the truck's space alone stands for requests that reached it in another order. */
+  @Test
+  void whatHasComeToDifferIsMadeAsTheCarHasIt() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    rig.ok("POST /v1/traffic", "1,2,closed 2,3,90000 1,5,70000");
+    rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[3,4]]}");
+    rig.ok("PUT /v1/incidents/weak?profile=truck", "{\"edges\":[[4,3]]}");
+    List<JsonNode> wanted = trucksTraffic();
+    rig.serve(FeedRig.SPACE + "-truck", false, _ -> {});
+    rig.ok("POST /v1/traffic", "1,2,open 2,3,80000 2,1,closed 3,2,60000");
+    rig.ok("DELETE /v1/incidents/crash", "");
+    rig.ok("PUT /v1/incidents/ended", "{\"edges\":[[1,4]]}");
+    rig.serve(_ -> {});
+    assertThat(trucksTraffic()).isNotEqualTo(wanted);
+    rig.serve(FeedRig.SPACE, true, _ -> {});
+    while (!trucksTraffic().equals(wanted)) Thread.sleep(200);
+  }
+
+  private List<JsonNode> trucksTraffic() {
+    return Stream.of("traffic", "incidents")
+        .map(list -> rig.ok("GET /v1/" + list + "?profile=truck", ""))
+        .flatMap(reply -> Stream.of(reply.path("rows"), reply.path("incidents")))
+        .flatMap(JsonNode::valueStream)
+        .sorted(Comparator.comparing(JsonNode::toString))
+        .toList();
   }
 
   @Test

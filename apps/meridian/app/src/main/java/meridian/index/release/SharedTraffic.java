@@ -1,5 +1,10 @@
 package meridian.index.release;
 
+import java.util.function.Predicate;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -49,17 +54,52 @@ public final class SharedTraffic {
 
     /** An empty one takes the fact away. */
     void write(Map<K, Optional<V>> facts);
+
+    /** Whether writing a copy could have left this fact. */
+    default boolean mayStemFrom(V held, V copy) {
+      return held.equals(copy);
+    }
   }
 
-  private record Ends(long from, long to) {}
+  /** Facts about edges. */
+  interface EdgeFacts<K> extends Facts<K, Row> {
+    /** A speed without a time of observation keeps that of the speed before it. */
+    @Override
+    default boolean mayStemFrom(Row held, Row copy) {
+      return held.weight() == copy.weight();
+    }
+  }
 
-  private record Closing(String name, List<Long> ends, long endMillis) {}
+  /** An edge, by the ids of its ends. */
+  public record Ends(long from, long to) {}
+
+  /** An incident, whichever map it closes edges of. */
+  public record Closing(String name, List<Long> ends, long endMillis) {
+    /** Each space gets its request at another time, and counts its ttl from then. */
+    private static final long MOST_MILLIS_APART = 2000;
+
+    public static Closing of(Incident it) {
+      return new Closing(it.name(), Arrays.stream(it.ends()).boxed().toList(), it.endMillis());
+    }
+
+    /** A null is an incident that is not listed. */
+    public static boolean areAlike(@Nullable Closing one, @Nullable Closing other) {
+      return one == null || other == null
+          ? one == null && other == null
+          : one.ends.equals(other.ends)
+              && Math.abs(one.endMillis - other.endMillis) <= MOST_MILLIS_APART;
+    }
+  }
 
   private final Side car;
   private final Side own;
   private final double topSpeed;
 
-  private SharedTraffic(Side car, Side own, double topSpeed) {
+  /** What has ended by this time is no fact, though its timer may be late. */
+  private final LongSupplier epochMillis;
+
+  private SharedTraffic(Side car, Side own, double topSpeed, LongSupplier epochMillis) {
+    this.epochMillis = epochMillis;
     this.car = car;
     this.own = own;
     this.topSpeed = topSpeed;
@@ -74,7 +114,7 @@ public final class SharedTraffic {
       Space car, Space own, double topSpeed, boolean isNew, Consumer<String> progress) {
     try (Mirror cars = car.mirror(CACHE_BYTES, LeftTraffic.TABLES);
         Mirror owns = own.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
-      var copier = new SharedTraffic(Side.of(car, cars), Side.of(own, owns), topSpeed);
+      var copier = new SharedTraffic(Side.of(car, cars), Side.of(own, owns), topSpeed, () -> 0);
       if (isNew) {
         // The marks come first, so that the edges have all the rows that they count.
         CarryOver.copyMarks(car, own);
@@ -86,10 +126,54 @@ public final class SharedTraffic {
     }
   }
 
-  /**
-   * A fact that the profile has came from the feed, and stays unless the car's outranks it. So does
-   * one that has replaced a copy, which is how this ends for an edge that changes all the time.
-   */
+  /** Makes some edges and incidents as the car has them, and returns the edges that were not. */
+  public static Set<Ends> mend(
+      Space car,
+      Space own,
+      double topSpeed,
+      Set<Ends> edges,
+      Set<Long> incidents,
+      LongSupplier epochMillis) {
+    try (Mirror cars = car.mirror(CACHE_BYTES, LeftTraffic.TABLES);
+        Mirror owns = own.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
+      var mender = new SharedTraffic(Side.of(car, cars), Side.of(own, owns), topSpeed, epochMillis);
+      mend(mender.new Incidents(), incidents);
+      long[] cells = Release.readLatest(cars, view -> cellsOf(edges, view));
+      Set<Ends> mended = mend(mender.speedsIn(cells, true), edges);
+      mended.addAll(mend(mender.closuresIn(cells), edges));
+      return mended;
+    }
+  }
+
+  private static <K, V> Set<K> mend(Facts<K, V> facts, Set<K> keys) {
+    Map<K, Optional<V>> copies = new HashMap<>();
+    if (!keys.isEmpty()) {
+      Map<K, V> cars = facts.cars();
+      Map<K, V> own = facts.own(keys);
+      keys.stream()
+          .filter(key -> !find(cars, key).equals(find(own, key)))
+          .forEach(key -> copies.put(key, find(cars, key)));
+    }
+    Set<K> mended = new HashSet<>(copies.keySet());
+    save(facts, copies);
+    return mended;
+  }
+
+  private static long[] cellsOf(Collection<Ends> edges, MirrorView view) {
+    RoadIndex index = RoadIndex.of(view);
+    return edges.stream()
+        .map(edge -> index.segment(edge.from, edge.to))
+        .filter(Objects::nonNull)
+        .mapToLong(Segment::cell)
+        .distinct()
+        .toArray();
+  }
+
+  private boolean hasEnded(long endMillis) {
+    return endMillis != 0 && endMillis <= epochMillis.getAsLong();
+  }
+
+  /** A fact that the profile has came from the feed, and stays unless the car's outranks it. */
   static <K, V> void settle(Facts<K, V> facts, BiPredicate<V, V> outranks) {
     Map<K, V> first = facts.cars();
     Map<K, Optional<V>> copies = new HashMap<>();
@@ -98,6 +182,11 @@ public final class SharedTraffic {
       V known = before.get(key);
       if (known == null || outranks.test(fact, known)) copies.put(key, Optional.of(fact));
     });
+    save(facts, copies);
+  }
+
+  /** A copy that the feed has replaced needs no other, so this ends for a busy edge too. */
+  private static <K, V> void save(Facts<K, V> facts, Map<K, Optional<V>> copies) {
     while (!copies.isEmpty()) {
       facts.write(copies);
       Map<K, V> cars = facts.cars();
@@ -108,7 +197,7 @@ public final class SharedTraffic {
           .removeIf(it -> {
             Optional<V> held = find(own, it.getKey());
             return held.equals(find(cars, it.getKey()))
-                || (held.isPresent() && !held.equals(it.getValue()));
+                || (held.isPresent() && it.getValue().filter(copy -> facts.mayStemFrom(held.get(), copy)).isEmpty());
           });
       copies.replaceAll((key, _) -> find(cars, key));
     }
@@ -124,23 +213,32 @@ public final class SharedTraffic {
     var pace = new Pace(progress, "copying the car's traffic", cells.length);
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
       settle(
-          new Edges(some, EdgeCopies::speeds, true, TrafficRow.RESET),
+          speedsIn(some, false),
           (cars, known) -> cars.stamp().observedMillis() > known.stamp().observedMillis());
-      settle(new Edges(some, EdgeCopies::closures, false, TrafficRow.OPEN), (_, _) -> false);
+      settle(closuresIn(some), (_, _) -> false);
       pace.advance(some.length);
     }
   }
 
-  private final class Edges implements Facts<Ends, Row> {
+  /** A speed gives way to a later measurement, and a weight does not, but it lifts a closure. */
+  private Edges speedsIn(long[] cells, boolean asWeights) {
+    return new Edges(cells, EdgeCopies::speeds, row -> !asWeights || row.weight() < 0, TrafficRow.RESET);
+  }
+
+  private Edges closuresIn(long[] cells) {
+    return new Edges(cells, EdgeCopies::closures, _ -> false, TrafficRow.OPEN);
+  }
+
+  private final class Edges implements EdgeFacts<Ends> {
     private final long[] cells;
     private final Function<EdgeCopies, List<Row>> kind;
-    private final boolean areSpeeds;
+    private final Predicate<Row> isSpeed;
     private final int undoing;
 
-    Edges(long[] cells, Function<EdgeCopies, List<Row>> kind, boolean areSpeeds, int undoing) {
+    Edges(long[] cells, Function<EdgeCopies, List<Row>> kind, Predicate<Row> isSpeed, int undoing) {
       this.cells = cells;
       this.kind = kind;
-      this.areSpeeds = areSpeeds;
+      this.isSpeed = isSpeed;
       this.undoing = undoing;
     }
 
@@ -155,24 +253,11 @@ public final class SharedTraffic {
 
     @Override
     public Map<Ends, Row> own(Set<Ends> keys) {
-      return byEnds(
-          Release.read(
-              own.mirror(),
-              view -> {
-                RoadIndex index = RoadIndex.of(view);
-                return rowsIn(
-                    view,
-                    keys.stream()
-                        .map(edge -> index.segment(edge.from, edge.to))
-                        .filter(Objects::nonNull)
-                        .mapToLong(Segment::cell)
-                        .distinct()
-                        .toArray());
-              }));
+      return byEnds(Release.read(own.mirror(), view -> rowsIn(view, cellsOf(keys, view))));
     }
 
     private List<Row> rowsIn(MirrorView view, long[] some) {
-      return kind.apply(EdgeCopies.of(new Tables.Mirrored(view), some));
+      return kind.apply(EdgeCopies.of(new Tables.Mirrored(view), some)).stream().filter(row -> !hasEnded(1000 * row.stamp().endSecond())).toList();
     }
 
     private static Map<Ends, Row> byEnds(List<Row> rows) {
@@ -182,13 +267,13 @@ public final class SharedTraffic {
 
     @Override
     public void write(Map<Ends, Optional<Row>> facts) {
-      List<Row> set = new ArrayList<>();
-      List<Row> undone = new ArrayList<>();
+      List<Row> speeds = new ArrayList<>();
+      List<Row> others = new ArrayList<>();
       facts.forEach((edge, row) ->
-          row.ifPresentOrElse(
-              set::add, () -> undone.add(new Row(edge.from, edge.to, undoing, Stamp.NONE))));
-      write(set, areSpeeds);
-      write(undone, false);
+          (row.filter(isSpeed).isPresent() ? speeds : others)
+              .add(row.orElse(new Row(edge.from, edge.to, undoing, Stamp.NONE))));
+      write(speeds, true);
+      write(others, false);
     }
 
     private void write(List<Row> rows, boolean feed) {
@@ -210,15 +295,11 @@ public final class SharedTraffic {
       return listed(own.space());
     }
 
-    private static Map<Long, Closing> listed(Space space) {
+    private Map<Long, Closing> listed(Space space) {
       return space
           .scan(Match.of(Incident.class))
-          .collect(
-              Collectors.toMap(
-                  Incident::id,
-                  it ->
-                      new Closing(
-                          it.name(), Arrays.stream(it.ends()).boxed().toList(), it.endMillis())));
+          .filter(it -> !hasEnded(it.endMillis()))
+          .collect(Collectors.toMap(Incident::id, Closing::of));
     }
 
     @Override

@@ -1,10 +1,10 @@
 package meridian.index.traffic;
 
+import meridian.rules.EdgeState;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges a request's rows against one map, which may be retired, and turns them into tuples. */
 public final class TrafficRows {
+  /** Among {@link #states}, that of an edge which the map lacks. */
+  public static final int UNKNOWN = Integer.MIN_VALUE;
+
   private record Ends(long from, long to) {}
 
   private final Tables tables;
@@ -305,15 +308,26 @@ public final class TrafficRows {
     return TrafficBatch.ofTuples(1, wanted, _ -> report).warnedOf(warnings);
   }
 
-  /** The places of the edges, each given as two ids, that were loaded. */
-  public BitSet loadedAmong(long[] ends) {
-    var verdicts = new Verdicts(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false);
-    var loaded = new BitSet();
-    for (int i = 0; i < ends.length / 2; i++) {
+  /**
+   * For edges that are each given as two ids: the live weight within the top speed, or else {@code
+   * CLOSED}, {@code RESET} for the map's own weight, or {@link #UNKNOWN}.
+   */
+  public int[] states(long[] ends) {
+    int[] states = new int[ends.length / 2];
+    var verdicts = new Verdicts(states.length, i -> ends[2 * i], i -> ends[2 * i + 1], topSpeed > 0);
+    for (int i = 0; i < states.length; i++) {
       Verdict verdict = verdicts.of(i);
-      loaded.set(i, verdict != null && verdict.loaded());
+      states[i] = verdict == null || !verdict.loaded() ? UNKNOWN : state(verdict);
     }
-    return loaded;
+    return states;
+  }
+
+  private int state(Verdict verdict) {
+    Segment segment = verdict.segment();
+    long cell = segment.cell();
+    EdgeState edge =
+        EdgeState.ofOpen(tables.shape(cell), tables.weights(cell), segment.tails()[0], segment.heads()[0]);
+    return edge.hasLiveWeight() ? capped(edge.live(), verdict) : TrafficRow.RESET;
   }
 
   /**

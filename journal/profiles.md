@@ -1,0 +1,59 @@
+# Profiles: a space for each, and one feed for those that drive
+
+## The problem
+
+Meridian knew one car. Judged by a truck's limits, 57 of 500 of its routes in Utrecht and 48 of 500 in Monaco break a tag. Journeys walked on the car's roads, so a tenth of short walks were four times the straight line.
+
+## Where a profile's map lives
+
+| Option | Verdict |
+|---|---|
+| One graph with a set of weights for each profile | Bans, barriers and zones give each profile other copies of a node, and a walker has twice the edges. Every cell would be cut for the union, and the car's repairs would pay for that. |
+| **A space for each, with the car's rules unchanged** | Releases, regions' code, backups and repairs need nothing new, and a profile that is not loaded costs nothing. The price is that no write is atomic across them. |
+
+The car's space lists the others, in one new table that no rule reads. The car is always there: making "the first profile that drives" the feed's home would have made behaviour depend on the order of loading.
+
+The car is now `car.json`. A hash of every segment, weight, copy, street and line of the report is the same before and after, on Andorra, Monaco and Utrecht.
+
+## One feed
+
+| Option | Verdict |
+|---|---|
+| A follower copies the car's changes | One order for all. But it needs a leader among services, a fresh truck's lookup waits for two runs in turn, and roads that only trucks have get no traffic. |
+| **The service writes to the car, and then to the others** | An acknowledgement covers all, and each space judges the rows and the idempotency key by itself. It takes two commits in turn. |
+
+Three things needed care.
+
+**When must a service begin to pass writes on?** It acknowledges a write before that write's run has ended, so it cannot have seen a notice in that run. Releases had solved this: the loader names a run at least 32 ahead, and a service never answers for a run over 32 beyond its mirror. Writes after that run are the services' job, and earlier ones the loader's. No clock is involved. A repeat gets its first attempt's run, so the same test keeps an old request from landing on the truck a second time.
+
+**The loader's copy races the feed.** Holding the feed's rows in the new space until the copy ends would take new rules and unbounded memory. Instead the car is always written first, so a copy is right if the car still says the same after it is saved. An edge that changes a thousand times a second would never pass that, so a copy is also done once the feed has replaced it. I first tested "replaced" by comparing whole rows. A speed without `observed_at` keeps the time of the one beneath it, so a stale copy looked like the feed's, and a tester found 60 to 130 of 20,000 edges wrong. The model in `SharedTrafficTest` had plain integers, and so could not see it; it now has rows.
+
+**Overlapping requests.** I had reasoned that either order is allowed, so each space may choose. But then a road stays closed for the car and open for the truck for good: a tester got that on 38 of 200 edges with no fault. A late repeat does the same.
+
+| Mend | Verdict |
+|---|---|
+| Send the car's order along | The service learns only a run, and two requests in one run are ordered at the cell. A ticket for each request needs a version on every edge, in the car's space too. |
+| Check before acknowledging | It adds a run to every acknowledgement, and on a busy edge it would "mend" rows that are merely on their way. |
+| Check each request's edges a second later | It misses a service that dies, and adds work to the path of every write. |
+| **Services sweep both caches** (`Concord`) | It has no state and covers every cause, a restore included. A difference must last a second, and is then settled like a loader's copy. It takes a tenth of a core at most, so it is slow on a large map. |
+
+The 200 edges now agree within five seconds. An incident for one profile got an id of its own for this, so that the sweep can tell it from one that the car has ended.
+
+A truck's live speed is capped at its top speed. Never letting traffic beat the map's own speed would also respect `maxspeed:hgv`, but the map's speeds are cautious, and a van would then differ from a car on every free road.
+
+## Proof
+
+`scripts/check-routes.py --profile truck` reads the tags by itself. None of 2,000 truck routes on each of the three maps breaks one. Its first run objected to one, for an `only_straight_on` into a one-way road that ends at the junction; the loader reports such a relation and leaves it out, and the script now does too. A tester then found four forms that neither had known: `oneway:motorcar`, `maxheight:lanes`, `maxweight:goods` and `hgv_articulated`.
+
+On three real nodes with two services, four feeds sent 163,000 rows and incidents to Utrecht while a van was loaded. A node and a service were killed as it joined the feed. Car, truck and van all ended with exactly the 21,576 changed edges that the feeds had sent.
+
+Lengths were compared on 400 trips between buildings on each map. GraphHopper 11 had its stock models, with the truck's sizes changed to ours. OSRM had its stock profiles, and for the truck its car with our sizes and `hgv`. Cells are the share within 10% of each other, and the median ratio.
+
+| Utrecht, Monaco, Andorra | Meridian to GraphHopper | Meridian to OSRM | GraphHopper to OSRM |
+|---|---|---|---|
+| Car | 78, 80, 94%; 1.00 | 91, 98, 84%; 1.00 | 76, 79, 80% |
+| Truck | 90, 84, 95%; 1.00 | 92, 94, 83%; 1.00 | 92, 85, 81% |
+| Bike | 99, 50, 58%; 1.00, 0.91, 0.94 | 98, 90, 89%; 1.00 | 97, 44, 51% |
+| Foot | 100, 96, 96%; 0.98 to 0.99 | 44, 99, 90%; 0.90, 1.00, 1.00 | 46, 94, 85% |
+
+GraphHopper's bike prefers quiet roads, and ours takes the quickest. OSRM found only 224 walks in Utrecht, and both others 400. In Andorra, Meridian found no walk for 11 trips and no ride for 7, against GraphHopper's 18 and 7 and OSRM's none; 93 of that map's primary ways have `foot=no`.
