@@ -94,7 +94,8 @@ final class SizeLimits {
 
   private static boolean bars(String key, String limits, double size) {
     return Stream.of(limits.split(";", -1))
-        .mapToDouble(it -> key.startsWith("maxheight") && it.equals("below_default") ? LOW_METRES : amount(it))
+        .mapToDouble(it ->
+            key.startsWith("maxheight") && it.equals("below_default") ? LOW_METRES : amount(it))
         .anyMatch(amount -> amount > 0 && amount < size);
   }
 

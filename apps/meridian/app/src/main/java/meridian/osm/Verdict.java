@@ -30,14 +30,17 @@ record Verdict(Access access, String why, String tag) {
         : closed("whose access tags do not admit " + profile.one(), tags, key).as(access);
   }
 
-  /** By the keys that a profile is barred with, unless its own key has decided. That does not except
-   * it from a narrower key, as {@code hgv} does not from {@code hgv_articulated}. */
+  /**
+   * By the keys that a profile is barred with, unless its own key has decided. That does not except
+   * it from a narrower key, as {@code hgv} does not from {@code hgv_articulated}.
+   */
   static Verdict byOthersBans(
       Map<String, String> tags, Profile profile, String decidingKey, String direction) {
     Verdict verdict = OPEN;
     for (String mode : profile.barredWith()) {
       String key = tags.containsKey(mode + ":" + direction) ? mode + ":" + direction : mode;
-      boolean isExcepted = profile.names(decidingKey, profile.ownKey()) && !mode.startsWith(profile.ownKey());
+      boolean isExcepted =
+          profile.names(decidingKey, profile.ownKey()) && !mode.startsWith(profile.ownKey());
       if (tags.containsKey(key) && !isExcepted) {
         verdict = verdict.and(by(tags, profile, key));
       }

@@ -27,9 +27,9 @@ import meridian.rules.Catalog;
 import meridian.rules.Incident;
 
 /**
- * Compares a profile's traffic with the car's again and again, and mends what has come to differ. Each
- * space orders overlapping requests by itself, and a request that failed may have reached only one.
- * It reads the caches, so it costs the cluster nothing while they agree (journal/profiles.md).
+ * Compares a profile's traffic with the car's again and again, and mends what has come to differ.
+ * Each space orders overlapping requests by itself, and a request that failed may have reached only
+ * one. It reads the caches, so it costs the cluster nothing while they agree (journal/profiles.md).
  */
 final class Concord {
   /** A request that is on its way from the one space to the other differs for less long. */
@@ -113,7 +113,8 @@ final class Concord {
       long startNanos = System.nanoTime();
       OptionalLong start = next;
       ChangePage page = read(side, view -> RoadIndex.of(view).changes(start, ROWS_AT_ONCE));
-      edges.putAll(differing(page.rows().stream().map(it -> new Ends(it.from(), it.to())).toList()));
+      edges.putAll(
+          differing(page.rows().stream().map(it -> new Ends(it.from(), it.to())).toList()));
       next = page.next();
       Thread.sleep(Duration.ofNanos(REST * (System.nanoTime() - startNanos)));
     } while (next.isPresent() && edges.size() < excused.size() + MOST_MENDED_AT_ONCE);
@@ -153,8 +154,7 @@ final class Concord {
                 id -> id,
                 id ->
                     new Pair<>(
-                        Optional.ofNullable(cars.get(id)),
-                        Optional.ofNullable(own.get(id)))));
+                        Optional.ofNullable(cars.get(id)), Optional.ofNullable(own.get(id)))));
   }
 
   private static Map<Long, Closing> sharedIncidents(MirrorView view) {

@@ -1,7 +1,5 @@
 package meridian.service;
 
-import meridian.osm.Profile;
-import meridian.index.traffic.TrafficRows;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
@@ -26,6 +24,8 @@ import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.index.RoadIndex;
 import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficRows;
+import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
@@ -91,7 +91,10 @@ final class Incidents {
                     : save(
                         call,
                         to,
-                        beginning(call, name, i -> known.stream().anyMatch(it -> it[i] != TrafficRows.UNKNOWN))),
+                        beginning(
+                            call,
+                            name,
+                            i -> known.stream().anyMatch(it -> it[i] != TrafficRows.UNKNOWN))),
             call.executor());
   }
 

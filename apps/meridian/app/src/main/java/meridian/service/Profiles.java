@@ -2,13 +2,13 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
 import blackboard.client.Blackboard;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -81,7 +81,8 @@ final class FeedRig implements AutoCloseable {
     return serve(SPACE, false, log);
   }
 
-  Service serve(String space, boolean warm, Consumer<String> log) throws IOException, InterruptedException {
+  Service serve(String space, boolean warm, Consumer<String> log)
+      throws IOException, InterruptedException {
     services.add(new Service(node.client(), space, Service.Options.privately(warm), log));
     return services.getLast();
   }

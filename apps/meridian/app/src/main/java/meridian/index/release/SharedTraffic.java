@@ -1,17 +1,14 @@
 package meridian.index.release;
 
-import java.util.function.Predicate;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +17,8 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import meridian.graph.Pace;
 import meridian.graph.TrafficRow;
@@ -34,6 +33,7 @@ import meridian.index.traffic.Segment;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a profile the traffic that the car had before services began to send it to both. Feeds go
@@ -197,7 +197,8 @@ public final class SharedTraffic {
           .removeIf(it -> {
             Optional<V> held = find(own, it.getKey());
             return held.equals(find(cars, it.getKey()))
-                || (held.isPresent() && it.getValue().filter(copy -> facts.mayStemFrom(held.get(), copy)).isEmpty());
+                || (held.isPresent()
+                    && it.getValue().filter(copy -> facts.mayStemFrom(held.get(), copy)).isEmpty());
           });
       copies.replaceAll((key, _) -> find(cars, key));
     }
@@ -222,7 +223,8 @@ public final class SharedTraffic {
 
   /** A speed gives way to a later measurement, and a weight does not, but it lifts a closure. */
   private Edges speedsIn(long[] cells, boolean asWeights) {
-    return new Edges(cells, EdgeCopies::speeds, row -> !asWeights || row.weight() < 0, TrafficRow.RESET);
+    return new Edges(
+        cells, EdgeCopies::speeds, row -> !asWeights || row.weight() < 0, TrafficRow.RESET);
   }
 
   private Edges closuresIn(long[] cells) {
@@ -257,7 +259,9 @@ public final class SharedTraffic {
     }
 
     private List<Row> rowsIn(MirrorView view, long[] some) {
-      return kind.apply(EdgeCopies.of(new Tables.Mirrored(view), some)).stream().filter(row -> !hasEnded(1000 * row.stamp().endSecond())).toList();
+      return kind.apply(EdgeCopies.of(new Tables.Mirrored(view), some)).stream()
+          .filter(row -> !hasEnded(1000 * row.stamp().endSecond()))
+          .toList();
     }
 
     private static Map<Ends, Row> byEnds(List<Row> rows) {

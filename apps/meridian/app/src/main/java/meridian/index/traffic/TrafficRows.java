@@ -1,6 +1,5 @@
 package meridian.index.traffic;
 
-import meridian.rules.EdgeState;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import meridian.index.region.Errand.Verdict;
 import meridian.index.region.Far;
 import meridian.index.street.Ways;
 import meridian.rules.Change;
+import meridian.rules.EdgeState;
 import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
@@ -314,7 +314,8 @@ public final class TrafficRows {
    */
   public int[] states(long[] ends) {
     int[] states = new int[ends.length / 2];
-    var verdicts = new Verdicts(states.length, i -> ends[2 * i], i -> ends[2 * i + 1], topSpeed > 0);
+    var verdicts =
+        new Verdicts(states.length, i -> ends[2 * i], i -> ends[2 * i + 1], topSpeed > 0);
     for (int i = 0; i < states.length; i++) {
       Verdict verdict = verdicts.of(i);
       states[i] = verdict == null || !verdict.loaded() ? UNKNOWN : state(verdict);
@@ -326,7 +327,8 @@ public final class TrafficRows {
     Segment segment = verdict.segment();
     long cell = segment.cell();
     EdgeState edge =
-        EdgeState.ofOpen(tables.shape(cell), tables.weights(cell), segment.tails()[0], segment.heads()[0]);
+        EdgeState.ofOpen(
+            tables.shape(cell), tables.weights(cell), segment.tails()[0], segment.heads()[0]);
     return edge.hasLiveWeight() ? capped(edge.live(), verdict) : TrafficRow.RESET;
   }
 

@@ -2,15 +2,15 @@ package meridian.index.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import meridian.rules.Stamp;
-import meridian.index.traffic.EdgeCopies.Row;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import meridian.index.traffic.EdgeCopies.Row;
+import meridian.rules.Stamp;
 import org.junit.jupiter.api.Test;
 
 /** A copy races a feed, which writes each fact to the car and, some steps later, to the profile. */
@@ -34,7 +34,10 @@ class SharedTrafficTest {
         if (onTheWay.containsKey(key)) {
           put(profile, key, onTheWay.remove(key));
         } else {
-          Optional<Row> fact = Optional.of(random.nextInt(4)).filter(it -> it > 0).map(it -> row(it, random.nextBoolean() ? 0 : ++now));
+          Optional<Row> fact =
+              Optional.of(random.nextInt(4))
+                  .filter(it -> it > 0)
+                  .map(it -> row(it, random.nextBoolean() ? 0 : ++now));
           put(car, key, fact);
           onTheWay.put(key, fact);
         }
@@ -53,7 +56,9 @@ class SharedTrafficTest {
     }
 
     static List<Integer> weights(Map<Integer, Row> facts) {
-      return IntStream.range(0, 4).mapToObj(key -> facts.getOrDefault(key, row(0, 0)).weight()).toList();
+      return IntStream.range(0, 4)
+          .mapToObj(key -> facts.getOrDefault(key, row(0, 0)).weight())
+          .toList();
     }
 
     static void put(Map<Integer, Row> facts, int key, Optional<Row> fact) {
@@ -83,7 +88,8 @@ class SharedTrafficTest {
   void bothEndAlikeWhateverTheOrder() {
     for (int seed = 0; seed < 50_000; seed++) {
       var race = new Race(seed);
-      SharedTraffic.settle(race, (cars, own) -> cars.stamp().observedMillis() > own.stamp().observedMillis());
+      SharedTraffic.settle(
+          race, (cars, own) -> cars.stamp().observedMillis() > own.stamp().observedMillis());
       race.onTheWay.forEach((key, fact) -> Race.put(race.profile, key, fact));
       assertThat(Race.weights(race.profile)).as("seed %d", seed).isEqualTo(Race.weights(race.car));
     }
