@@ -42,7 +42,7 @@ final class RepeatWriter implements Patch.Writer {
     int gap = offset - done;
     done = offset + words * WORD;
     long place = (long) gap << Integer.SIZE | words;
-    int hash = (int) ((place * 31 + amount) * 0x9e3779b97f4a7c15L >>> (Long.SIZE - HASH_BITS));
+    int hash = (int) (((place * 31 + amount) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - HASH_BITS));
     if (isLike(back, place, amount)) {
       repeated++;
     } else {
