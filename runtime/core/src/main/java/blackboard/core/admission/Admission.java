@@ -111,8 +111,8 @@ public final class Admission {
   }
 
   /** A partition to which this one has chunks on their way will have no room for so long. */
-  public void hear(int excessMillis) {
-    workload.hear(excessMillis);
+  public void hear(int from, int excessMillis) {
+    workload.hear(from, excessMillis);
   }
 
   /** What this partition's senders should {@link #hear}. */

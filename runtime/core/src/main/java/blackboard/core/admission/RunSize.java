@@ -1,5 +1,8 @@
 package blackboard.core.admission;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * The workload of a leader in runs: the triggers that wait for the next run, which gets as many as
  * the last would have worked off in the target's time.
@@ -8,7 +11,7 @@ package blackboard.core.admission;
  * for something else, such as a new leader, holding writes back would not shorten it.
  */
 final class RunSize implements Workload {
-  private static final long TARGET_MILLIS = 1000;
+  static final long TARGET_MILLIS = 1000;
   private static final long MOST_TARGET_MILLIS = 64_000;
 
   /** A partition that has fired nothing for so long is waiting, and not working. */
@@ -20,26 +23,16 @@ final class RunSize implements Workload {
   /** A run with a smaller part of the free triggers says nothing about large ones. */
   private static final int TELLING_PART = 64;
 
-  /** A later tier's time is only foretold, so it may be so many times the target. */
-  private static final int LATER_TIER_SLACK = 2;
-
-  private record Run(long triggers, long millis) {
-    long doneIn(long otherMillis) {
-      return triggers * otherMillis / Math.max(1, millis);
-    }
-
-    /** Whether it did much less in a second, and had much less to do. */
-    boolean lostByShrinkingFrom(Run before) {
-      return 4 * triggers < 3 * before.triggers && 5 * triggers < 4 * before.doneIn(millis);
-    }
-  }
+  /** A later tier's time is only foretold, so it may be longer. */
+  private static final long LATER_TIER_MILLIS = 2 * TARGET_MILLIS;
 
   private final long freeTriggers;
   private long targetMillis = TARGET_MILLIS;
   private long allowed = UNLIMITED;
+  private long allowedByLaterTiers = UNLIMITED;
   private long waiting;
 
-  private Run last = new Run(0, 0);
+  private Run last = Run.NONE;
   private long running;
   private boolean wasLimited;
   private long workedMillis;
@@ -49,10 +42,9 @@ final class RunSize implements Workload {
 
   private final TierLoad load = new TierLoad();
 
-  /** The longest that a later tier has foretold since this run began. */
-  private long heardMillis;
+  /** What each later partition has last foretold since this run began. */
+  private final Map<Integer, Long> foretold = new HashMap<>();
 
-  private long heardBeforeMillis;
   private long laterTierWorksUntilMillis;
 
   /** The free ones may wait however slow they are. */
@@ -72,34 +64,36 @@ final class RunSize implements Workload {
       fired = figures.fired();
       firedMillis = nowMillis;
     }
-    if (last.triggers == 0 && isTelling()) {
-      allowed = allowedAfter(present());
+    if (last.size() == 0 && isTelling()) {
+      allowed = allowedAfter(new Run(running, workedMillis));
     }
   }
 
-  /** A later tier will work for so long on a run of this partition's. */
+  /** A partition's first words in a run may still be about the one before, so its last count. */
   @Override
-  public void hear(long millis) {
-    heardMillis = Math.max(heardMillis, millis);
+  public void hear(int from, long millis) {
+    foretold.put(from, millis);
     // The run before may have to end there first.
     laterTierWorksUntilMillis = Math.max(laterTierWorksUntilMillis, nowMillis + 2 * millis);
     if (isTelling()) {
-      allowed = Math.min(allowed, allowedAfter(present()));
+      allowedByLaterTiers =
+          Math.max(freeTriggers, new Run(running, foretoldMillis()).doneIn(LATER_TIER_MILLIS));
     }
   }
 
-  /** A still later tier's word is a run behind, so it is passed on for two. */
+  private long foretoldMillis() {
+    long longest = 0;
+    for (long millis : foretold.values()) longest = Math.max(longest, millis);
+    return longest;
+  }
+
   @Override
   public long excessToTell() {
-    return Math.max(load.newestRunMillis(), Math.max(heardMillis, heardBeforeMillis));
+    return load.newestRunMillis();
   }
 
   void addFromEarlierTier(int bytes, boolean isForLaterRun) {
     load.add(bytes, isForLaterRun);
-  }
-
-  private Run present() {
-    return new Run(running, Math.max(workedMillis, heardMillis / LATER_TIER_SLACK));
   }
 
   private long allowedAfter(Run run) {
@@ -113,11 +107,13 @@ final class RunSize implements Workload {
   void runAdmitted() {
     boolean limited = waiting >= allowed;
     if (isTelling()) {
-      learnFrom(present());
+      learnFrom(new Run(running, workedMillis));
     }
-    load.runAdmitted(workedMillis);
-    heardBeforeMillis = heardMillis;
-    heardMillis = 0;
+    load.runAdmitted(Math.max(workedMillis, foretoldMillis()));
+    if (foretold.isEmpty() && nowMillis >= laterTierWorksUntilMillis) {
+      allowedByLaterTiers = UNLIMITED;
+    }
+    foretold.clear();
     running = waiting;
     wasLimited = limited;
     waiting = 0;
@@ -127,13 +123,17 @@ final class RunSize implements Workload {
 
   /** Where runs fold their work, a smaller one takes nearly as long, and a limit only loses. */
   private void learnFrom(Run run) {
-    if (run.millis < TARGET_MILLIS / 2) {
+    if (run.millis() < TARGET_MILLIS / 2) {
       targetMillis = TARGET_MILLIS;
     } else if (wasLimited && run.lostByShrinkingFrom(last)) {
-      targetMillis = Math.clamp(2 * run.millis, targetMillis, MOST_TARGET_MILLIS);
+      targetMillis = Math.clamp(2 * run.millis(), targetMillis, MOST_TARGET_MILLIS);
     }
     last = run;
     allowed = allowedAfter(run);
+  }
+
+  private long mostWaiting() {
+    return Math.min(allowed, allowedByLaterTiers);
   }
 
   private boolean isTelling() {
@@ -146,12 +146,12 @@ final class RunSize implements Workload {
 
   @Override
   public long room() {
-    return isWorking() ? Math.max(0, allowed - waiting) : allowed;
+    return isWorking() ? Math.max(0, mostWaiting() - waiting) : mostWaiting();
   }
 
   @Override
   public boolean isFilling() {
-    return isWorking() && waiting > allowed / 2;
+    return isWorking() && waiting > mostWaiting() / 2;
   }
 
   /** The next run makes room at a stroke, and may begin at any moment. */

@@ -49,7 +49,7 @@ final class TaskQueue implements Workload {
   }
 
   @Override
-  public void hear(long excessMillis) {
+  public void hear(int from, long excessMillis) {
     if (nowMillis >= heardUntilMillis || excessMillis >= heardExcessMillis) {
       heardExcessMillis = excessMillis;
       heardUntilMillis = nowMillis + Math.min(excessMillis, HEARSAY_MILLIS);

@@ -7,7 +7,7 @@ sealed interface Workload permits TaskQueue, RunSize {
   void note(Admission.Figures figures);
 
   /** A partition that this one feeds has work for so long. */
-  void hear(long millis);
+  void hear(int from, long millis);
 
   /** What those that feed this one should hear. */
   long excessToTell();

@@ -112,10 +112,10 @@ final class Leader {
     if (parts.tiering.cannotFollow(ledger.phase(), mail.phase(), surroundings.program())) {
       return;
     }
-    // In runs a partition passes on what it hears undiminished, which must not go round a cycle.
+    // In runs what a partition hears goes undiminished into what it tells, so it must not go round.
     boolean mayEcho = parts.isInRuns() && context.isInTier(from);
     if (mail.excessMillis() > 0 && senders.feeds(from) && !mayEcho) {
-      parts.intake.hear(mail.excessMillis());
+      parts.intake.hear(from, mail.excessMillis());
     }
     boolean bringsWork = false;
     switch (mail.message()) {

@@ -78,7 +78,7 @@ class AdmissionTest {
   @Test
   void aReceiverThatFallsSilentSoonHoldsNobodyBack() {
     var idle = new Admission.Figures(false, 0, 0, 0, 0, 0, 0);
-    admission.hear(60_000);
+    admission.hear(1, 60_000);
     step(idle);
     assertThat(admission.grant(1).triggers()).isZero();
     assertThat(admission.excessToTell()).isEqualTo(30_000);
