@@ -69,16 +69,22 @@ final class RunSize implements Workload {
     }
   }
 
-  /** A partition's first words in a run may still be about the one before, so its last count. */
+  /**
+   * A partition's first words in a run may be about the run before, or about only some chunks. So
+   * they may lower the limit, and only its last can raise that.
+   */
   @Override
   public void hear(int from, long millis) {
     foretold.put(from, millis);
     // The run before may have to end there first.
     laterTierWorksUntilMillis = Math.max(laterTierWorksUntilMillis, nowMillis + 2 * millis);
-    if (isTelling()) {
-      allowedByLaterTiers =
-          Math.max(freeTriggers, new Run(running, foretoldMillis()).doneIn(LATER_TIER_MILLIS));
-    }
+    allowedByLaterTiers = Math.min(allowedByLaterTiers, allowedIfItTakes(millis));
+  }
+
+  private long allowedIfItTakes(long millis) {
+    return isTelling() && millis > 0
+        ? Math.max(freeTriggers, new Run(running, millis).doneIn(LATER_TIER_MILLIS))
+        : UNLIMITED;
   }
 
   private long foretoldMillis() {
@@ -110,9 +116,8 @@ final class RunSize implements Workload {
       learnFrom(new Run(running, workedMillis));
     }
     load.runAdmitted(Math.max(workedMillis, foretoldMillis()));
-    if (foretold.isEmpty() && nowMillis >= laterTierWorksUntilMillis) {
-      allowedByLaterTiers = UNLIMITED;
-    }
+    allowedByLaterTiers =
+        Math.min(2 * allowedByLaterTiers, allowedIfItTakes(foretoldMillis()));
     foretold.clear();
     running = waiting;
     wasLimited = limited;
