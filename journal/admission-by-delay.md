@@ -65,10 +65,14 @@ Runs were held back, since none is cut while a later tier has a queue. But write
 | A later tier tells how long its last run took | That is two runs late, and at ten times the capacity each run is ten times the last. Not built. |
 | **It foretells the run whose chunks it acknowledges,** from their bytes | Chosen (`TierLoad`). The figure travels in the field that carries a jam, and belongs to the sender's present run. |
 
-Meridian's cells fold their input, and a cold node's first run is ten times slower than its next. So the pace is the quicker of two runs', a later tier may take twice the target, and the test of whether shrinking pays still applies.
-A limit lapses after twice the time foretold, so a tier that dies in its run holds nobody for long. Only other tiers are heard, since what is heard is passed on undiminished.
+Meridian's cells fold their input, and a cold node's first run is ten times slower than its next. So the pace is the quicker of two runs', a later tier may take twice the target, and it tests itself whether shrinking pays.
+A limit lapses after twice the time foretold, so a tier that dies in its run holds nobody for long. A middle tier counts what it hears as its own run's time. Only other tiers are heard, so that nothing goes round.
 
-The outside script now ends within its 20 s. In the simulator (`BurstsTest`), 328 and 333 of 600 writes were saved with the slow rule in the second and the third tier, and the work ended 2.1 and 3.0 s after the last.
+At first the writers' leader took the longest time that it heard in a run, and judged by that whether shrinking paid. Another change moved the simulator's dice, and the test failed: a tier's first words were still about the larger run before,
+so a small run looked as long, and the target grew to 5.5 s. Taking the last word failed too, since one about a single chunk raised the limit fivefold for a moment. Now any word can lower the limit, and only a run's last can raise it, to twice as much at most.
+
+The outside script now ends within its 20 s. In the simulator (`BurstsTest`), about 380 of 600 writes were saved with the slow rule in the second, third or fourth tier, and the work ended 3.4 to 4.1 s after the last.
+Another seed took 7.5 and 3.7 s. On a third, leads kept moving, each new leader began without a limit, and the work took 50 s and more.
 A slow partition that only its own tier feeds is still not heard.
 
 ## Wrong guesses
