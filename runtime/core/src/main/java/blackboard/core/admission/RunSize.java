@@ -116,8 +116,7 @@ final class RunSize implements Workload {
       learnFrom(new Run(running, workedMillis));
     }
     load.runAdmitted(Math.max(workedMillis, foretoldMillis()));
-    allowedByLaterTiers =
-        Math.min(2 * allowedByLaterTiers, allowedIfItTakes(foretoldMillis()));
+    allowedByLaterTiers = Math.min(2 * allowedByLaterTiers, allowedIfItTakes(foretoldMillis()));
     foretold.clear();
     running = waiting;
     wasLimited = limited;
