@@ -56,6 +56,7 @@ class SampleBytesTest {
           "Tiers.inAnyOrder(",
           "Out.inParts(",
           "Part.run(",
+          "Vectors.minPlusMargins(",
           "api.ReadOnlyInts",
           "InPlace$Ints.copyInto(",
           "Vectors.minPlusProduct(",

@@ -170,6 +170,24 @@ final class Registers {
     return NO_BITS.or(least).reduceLanes(MIN);
   }
 
+  /** Two vectors at a time, of which the last may overlap those before. */
+  static void margins(int[] into, int[] rows, int[] starts, int base, int count, int terms) {
+    for (int j = 0; j < count; j += 2 * INTS) {
+      int first = Math.min(j, count - INTS);
+      int second = Math.min(j + INTS, count - INTS);
+      IntVector one = IntVector.fromArray(INT, rows, base + first);
+      IntVector other = IntVector.fromArray(INT, rows, base + second);
+      for (int k = 0; k < terms; k++) {
+        int least =
+            IntVector.fromArray(INT, rows, starts[k] + first)
+                .sub(one)
+                .min(IntVector.fromArray(INT, rows, starts[k] + second).sub(other))
+                .reduceLanes(MIN);
+        into[k] = j == 0 ? least : Math.min(into[k], least);
+      }
+    }
+  }
+
   /** The count is of whole vectors. */
   static int atMost(int[] one, int at, int[] other, int otherAt, int count, int[] found) {
     int hits = 0;

@@ -203,8 +203,37 @@ public final class Vectors {
     return least ^ Integer.MIN_VALUE;
   }
 
+  /**
+   * Sets {@code into[k]} to the least {@code rows[starts[k] + j] - rows[base + j]} for j below
+   * {@code count}, for each k below {@code terms}: how far each row stays above one of them.
+   */
+  public static void minPlusMargins(
+      int[] into, ReadOnlyInts rows, int[] starts, int base, int count, int terms) {
+    int[] elements = rows.elements();
+    Objects.checkFromToIndex(0, terms, into.length);
+    Objects.checkFromIndexSize(base, count, elements.length);
+    checkRows(elements.length, starts, terms, count, -count);
+    if (into == elements || into == starts) {
+      throw new IllegalArgumentException("the result needs an array of its own");
+    }
+    if (IN_REGISTERS && count >= Registers.INTS) {
+      Registers.margins(into, elements, starts, base, count, terms);
+      return;
+    }
+    for (int k = 0; k < terms; k++) {
+      int least = Integer.MAX_VALUE;
+      for (int j = 0; j < count; j++) {
+        least = Math.min(least, elements[starts[k] + j] - elements[base + j]);
+      }
+      into[k] = least;
+    }
+  }
+
   /** Comes first, since how far a failed or overlapping call gets would depend on the processor. */
   private static void checkRows(int length, int[] starts, int terms, int count, int target) {
+    if (target + count <= 0 && areWithin(length, starts, terms, count)) {
+      return;
+    }
     for (int k = 0; k < terms; k++) {
       Objects.checkFromIndexSize(starts[k], count, length);
       if (Math.abs((long) starts[k] - target) < count) {
@@ -212,5 +241,15 @@ public final class Vectors {
             "the row at %d overlaps the result at %d".formatted(starts[k], target));
       }
     }
+  }
+
+  /** With no branch for each row, which a short product would spend a tenth of its time on. */
+  private static boolean areWithin(int length, int[] starts, int terms, int count) {
+    int last = length - count;
+    int signs = count | last;
+    for (int k = 0; k < terms; k++) {
+      signs |= starts[k] | (last - starts[k]);
+    }
+    return signs >= 0;
   }
 }

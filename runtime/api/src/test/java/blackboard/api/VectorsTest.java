@@ -132,6 +132,17 @@ class VectorsTest {
             IntStream.range(0, count)
                 .mapToLong(j -> (long) one[3 + j] + other[7 + j])
                 .reduce(Integer.MAX_VALUE, Math::min));
+    int[] starts = random.ints(5, 0, one.length - count + 1).toArray();
+    int[] margins = new int[starts.length];
+    Vectors.minPlusMargins(margins, ReadOnlyInts.of(one), starts, 3, count, starts.length);
+    for (int k = 0; k < starts.length; k++) {
+      int start = starts[k];
+      assertThat(margins[k])
+          .isEqualTo(
+              IntStream.range(0, count)
+                  .map(j -> one[start + j] - one[3 + j])
+                  .reduce(Integer.MAX_VALUE, Math::min));
+    }
     int[] found = new int[count];
     assertThat(Arrays.copyOf(found, Vectors.atMost(one, 3, other, 7, count, found)))
         .isEqualTo(IntStream.range(0, count).filter(j -> one[3 + j] <= other[7 + j]).toArray());

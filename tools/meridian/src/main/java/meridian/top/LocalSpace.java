@@ -236,9 +236,12 @@ public class LocalSpace {
                 throw new UnsupportedOperationException();
               }
             });
-    Map<Row, byte[]> patches = new HashMap<>();
+    Map<Row, byte[]> patches = new ConcurrentHashMap<>();
     open.values().removeIf(edited -> !edited.isChanged());
-    open.forEach((row, edited) -> patches.put(row, edited.patch(FormatLevel.NEWEST)));
+    List<Part> writers = new ArrayList<>();
+    open.forEach(
+        (row, edited) -> writers.add(() -> patches.put(row, edited.patch(FormatLevel.NEWEST))));
+    Parts.runUnchecked(writers, crew);
     long took = nanos() - began;
     open.clear();
     ScratchArrays.current().reclaim();

@@ -102,7 +102,7 @@ class WideRepairTest {
             CELL, new Edit.Traffic(new long[] {edge[0]}, new long[] {edge[1]}, new int[] {7})));
     space.runInStages();
 
-    assertThat(offers).hasValue(asked.get()).hasValue(4);
+    assertThat(offers).hasValue(asked.get()).hasValue(5);
   }
 
   private static long[] times(Interpreter space) {

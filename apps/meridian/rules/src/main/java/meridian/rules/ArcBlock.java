@@ -53,7 +53,6 @@ final class ArcBlock {
     down = new Side(false, downs, end - first);
   }
 
-  /** The core that will fill the arrays clears them. */
   private void makeLegs(Side side) {
     for (int i = 0; i < side.legs.length; i++) {
       side.legs[i] = new Legs(repair.grid, first + i);
@@ -81,20 +80,21 @@ final class ArcBlock {
   }
 
   private void takeIn(Side side, int firstBand, List<Legs.View> near) {
-    if (firstBand == 0) {
-      makeLegs(side);
-    }
     for (int band = firstBand; band < Math.min(firstBand + STRIPS, repair.grid.bands()); band++) {
       read(side, band);
       settleBeyond(side, band, near.get(band - firstBand));
     }
   }
 
-  /** For the first block, which follows none. */
-  void settleFirst() {
-    makeLegs(up);
-    makeLegs(down);
-    settleOwnBands();
+  /** Makes its arrays, on a core that may go on to fill them. The first block follows no other. */
+  Part start() {
+    return () -> {
+      makeLegs(up);
+      makeLegs(down);
+      if (first == 0) {
+        settleOwnBands();
+      }
+    };
   }
 
   private void settleOwnBands() {

@@ -17,7 +17,8 @@ final class StoredTiles {
   private final int[] spare = new int[AREA];
 
   private final int[] lines = new int[MOST_TILES * AREA];
-  private final int[] starts = new int[SIDE];
+  private final int[] nextIndex = new int[SIDE];
+  private final int[] offsets = new int[SIDE];
 
   /** Each time that was read or made, plus one, is joined into this. */
   int bitsSeen;
@@ -55,23 +56,30 @@ final class StoredTiles {
     // These copies come first, with little between them, so that their waits for memory overlap.
     for (int row = 0; row < height; row++) {
       int first = layout.index(firstRow + row, firstStrip);
-      starts[row] = first;
+      nextIndex[row] = first;
+      offsets[row] = row * width - first;
       stored.copyInto(first, lines, row * width, layout.index(firstRow + row, endStrip) - first);
     }
     for (int strip = firstStrip; strip < endStrip; strip++) {
       int[] tile = tiles[strip % tiles.length];
-      Arrays.fill(tile, at, at + AREA, -1);
+      Arrays.fill(tile, at + height * SIDE, at + AREA, -1);
       for (int row = 0; row < height; row++) {
-        place(firstRow + row, strip, row * width - starts[row], tile, at + row * SIDE);
+        int first = nextIndex[row];
+        int end = layout.index(firstRow + row, strip + 1);
+        nextIndex[row] = end;
+        if (end - first == SIDE) {
+          System.arraycopy(lines, offsets[row] + first, tile, at + row * SIDE, SIDE);
+        } else {
+          place(firstRow + row, first, end, offsets[row], tile, at + row * SIDE);
+        }
       }
       bitsSeen |= widen(tile, at);
     }
   }
 
   /** Moves a row's times for one strip, which lie at their stored index plus an offset. */
-  private void place(int v, int strip, int offset, int[] tile, int rowAt) {
-    int first = layout.index(v, strip);
-    int end = layout.index(v, strip + 1);
+  private void place(int v, int first, int end, int offset, int[] tile, int rowAt) {
+    Arrays.fill(tile, rowAt, rowAt + SIDE, -1);
     if (first < end && layout.isGapless(v, first, end)) {
       System.arraycopy(
           lines, offset + first, tile, rowAt + layout.lane(v, first, end), end - first);

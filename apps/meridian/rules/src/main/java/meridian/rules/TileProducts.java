@@ -12,9 +12,11 @@ import java.util.Arrays;
  * Tries own vertices as the middles of routes between two strips: the <em>near</em> one of a tile's
  * rows, and the <em>far</em> one of its columns. It leaves out each middle whose two legs at their
  * least are longer than the tile's longest time. A strip's vertices are neighbours on the map, so
- * that is most of them.
+ * that is most of them. Of the rest it leaves out those that never beat the most promising one.
  */
 final class TileProducts {
+  private static final int LEAST_TO_SIFT = 8;
+
   final int[] zeros = new int[SIDE];
   private final int[] rowAt = new int[SIDE];
   private final int[] spare = new int[AREA];
@@ -27,7 +29,9 @@ final class TileProducts {
   private final int[] leeway;
 
   private final int[] chosen;
+  private final int[] margins;
   private int chosenCount;
+  private int tilesUntilSifting;
 
   TileProducts(TileGrid grid) {
     Arrays.setAll(rowAt, row -> row * SIDE);
@@ -35,6 +39,7 @@ final class TileProducts {
     rights = new int[lefts.length];
     nearLeast = new int[lefts.length];
     leeway = new int[lefts.length];
+    margins = new int[lefts.length];
     chosen = new int[lefts.length];
   }
 
@@ -145,15 +150,36 @@ final class TileProducts {
    */
   boolean lower(int[] tile, Legs.View near, Legs.View far, int bands, int tried) {
     int count = 0;
+    long best = Long.MIN_VALUE;
     for (int i = 0; i < chosenCount && chosen[i] < bands * SIDE; i++) {
       int middle = chosen[i];
       if (tried < 0 || nearLeast[middle] > tried - far.least().get(middle)) {
-        lefts[count] = middle * SIDE;
-        rights[count++] = middle * SIDE;
+        lefts[count++] = middle * SIDE;
+        best = Math.max(best, (long) (leeway[middle] - nearLeast[middle]) << Integer.SIZE | middle);
       }
     }
+    if (count >= LEAST_TO_SIFT && --tilesUntilSifting <= 0) {
+      int kept = sift(near, far, count, (int) best * SIDE);
+      // Where sifting has not paid, it will hardly pay in the next tiles.
+      tilesUntilSifting = 3 * kept > 2 * count ? 4 : 1;
+      count = kept;
+    }
+    System.arraycopy(lefts, 0, rights, 0, count);
     multiply(tile, near.times(), far.times(), count);
     return count > 0;
+  }
+
+  /** Drops the middles in {@link #lefts} that give no time shorter than one of them does. */
+  private int sift(Legs.View near, Legs.View far, int count, int bestAt) {
+    Vectors.minPlusMargins(rights, near.times(), lefts, bestAt, SIDE, count);
+    Vectors.minPlusMargins(margins, far.times(), lefts, bestAt, SIDE, count);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      lefts[kept] = lefts[i];
+      kept += (int) (((long) rights[i] + margins[i]) >>> 63);
+    }
+    lefts[kept] = bestAt;
+    return kept + 1;
   }
 
   /** Notes the least times from each of a band's vertices to its later ones, by way of others. */

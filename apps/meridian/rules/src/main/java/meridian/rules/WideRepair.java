@@ -119,8 +119,8 @@ final class WideRepair {
     for (int first = 0; first < grid.strips(); first += ArcBlock.STRIPS) {
       blocks.add(new ArcBlock(first, new TileRepair(inputs), up, down));
     }
-    blocks.getFirst().settleFirst();
-    for (int done = 0; done == 0 || done * ArcBlock.STRIPS < grid.bands(); done++) {
+    room.inParts(blocks.stream().map(ArcBlock::start).toList());
+    for (int done = 0; done * ArcBlock.STRIPS < grid.bands(); done++) {
       ArcBlock.View settled = blocks.get(done).view();
       room.inParts(blocks.stream().skip(done + 1).map(block -> block.after(settled)).toList());
     }

@@ -31,6 +31,7 @@ public final class LevelCheck {
           new NewMethod(Out.class, "inParts", FormatChange.TASKS_IN_PARTS),
           new NewMethod(Vectors.class, "minPlusProduct", FormatChange.TASKS_IN_PARTS),
           new NewMethod(ReadOnlyInts.class, "of", FormatChange.TASKS_IN_PARTS),
+          new NewMethod(Vectors.class, "minPlusMargins", FormatChange.TASKS_IN_PARTS),
           new NewMethod(Part.class, "run", FormatChange.TASKS_IN_PARTS),
           new NewMethod(InPlace.Ints.class, "copyInto", FormatChange.TASKS_IN_PARTS),
           new NewMethod(Out.class, "mayEmit", FormatChange.ASKING_BEFORE_EMITS),

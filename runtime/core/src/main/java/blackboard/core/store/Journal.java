@@ -85,6 +85,16 @@ final class Journal {
     }
   }
 
+  /** The same while other threads do so for other rows, and the stores' own thread waits. */
+  void applyBesideOthers(RowKey key, PatchedRow row, byte[] patch) {
+    synchronized (row) {
+      Patch.applyNext(new Input(patch), row.bytes);
+      synchronized (this) {
+        append(key, row, patch, 0, patch.length);
+      }
+    }
+  }
+
   private void append(RowKey key, PatchedRow row, byte[] patch, int offset, int length) {
     int recordBytes = JournalBlock.HEAD_BYTES + length;
     long position = end;

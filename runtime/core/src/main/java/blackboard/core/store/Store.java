@@ -1,8 +1,12 @@
 package blackboard.core.store;
 
 import blackboard.program.TupleCosts;
+import blackboard.api.Part;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Patch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -243,6 +247,37 @@ public final class Store {
     if (observer != null) {
       observer.after(high, low, row, inPlace(tree, high, low, row));
     }
+  }
+
+  /** A patch, and which row of a key it is for. */
+  public record RowPatch(long row, byte[] bytes) {}
+
+  /**
+   * The same as a {@link #patch} of each of some different rows. Those that can change where they
+   * lie are given to a runner, which may run them at once and returns when all are done.
+   */
+  public void patchAtOnce(
+      int tree, long high, long low, List<RowPatch> patches, Consumer<List<Part>> runner) {
+    reachOpenEnd();
+    Journal journal = cursor.journal;
+    List<Part> inPlace = new ArrayList<>();
+    List<RowPatch> others = new ArrayList<>();
+    for (RowPatch patch : patches) {
+      var key = new RowKey(tree, high, low, patch.row);
+      Leaf leaf = observerOf(tree) == null ? leaf(key) : null;
+      int index = leaf == null ? -1 : leaf.find(key);
+      PatchedRow row = leaf == null || index < 0 ? null : leaf.patchedRow(index);
+      if (row != null && journal.takes(row)) {
+        inPlace.add(() -> journal.applyBesideOthers(key, row, patch.bytes));
+      } else {
+        others.add(patch);
+      }
+    }
+    runner.accept(inPlace);
+    putBytes += journal.end() - cursor.position();
+    dropLaterRecords();
+    cursor.moveToEnd();
+    others.forEach(patch -> patch(tree, high, low, patch.row, patch.bytes));
   }
 
   private @Nullable Input inPlace(int tree, long high, long low, long row) {

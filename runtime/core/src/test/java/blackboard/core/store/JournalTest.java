@@ -2,6 +2,7 @@ package blackboard.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Part;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
@@ -125,6 +126,33 @@ class JournalTest {
                   == null);
     }
     return content;
+  }
+
+  @Test
+  void rowsThatArePatchedAtOnceAreAsIfPatchedInTurn() {
+    var random = new Random(1);
+    var newest = new Fork();
+    for (int row = 0; row < LENGTHS.length; row++) {
+      newest.store.put(0, 0, 0, row, new byte[LENGTHS[row]]);
+      newest.model.put(new RowKey(0, 0, 0, row), ByteBuffer.allocate(LENGTHS[row]));
+    }
+    for (int round = 0; round < 500; round++) {
+      Fork older = newest.fork();
+      List<Store.RowPatch> patches = new ArrayList<>();
+      for (var entry : newest.model.entrySet()) {
+        byte[] row = entry.getValue().array().clone();
+        random.ints(random.nextInt(200), 0, row.length).forEach(at -> row[at]++);
+        byte[] patch = Patch.between(entry.getValue().array(), row);
+        patches.add(new Store.RowPatch(entry.getKey().row(), patch));
+        entry.setValue(ByteBuffer.wrap(row));
+      }
+      newest.store.patchAtOnce(0, 0, 0, patches, all -> all.parallelStream().forEach(Part::run));
+      newest.check();
+      older.check();
+      newest.checkChangesSince(older);
+      newest.followedFrom(older).check();
+      newest = random.nextInt(10) == 0 ? older : newest;
+    }
   }
 
   @Test

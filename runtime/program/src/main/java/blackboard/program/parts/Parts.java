@@ -19,7 +19,10 @@ public final class Parts {
   private final List<Part> parts;
   private final Crew crew;
   private final Thread owner = Thread.currentThread();
-  private final Budget budget = Budget.current();
+
+  /** None for the runtime's own work. */
+  private final @Nullable Budget budget;
+
   private final @Nullable Throwable[] failures;
   private final AtomicInteger next = new AtomicInteger();
   private final AtomicInteger helpers = new AtomicInteger();
@@ -27,7 +30,8 @@ public final class Parts {
   /** A limit that some thread has passed. No further part begins. */
   private volatile @Nullable VirtualMachineError fatal;
 
-  private Parts(List<Part> parts, Crew crew) {
+  private Parts(List<Part> parts, Crew crew, @Nullable Budget budget) {
+    this.budget = budget;
     this.parts = parts;
     this.crew = crew;
     failures = new Throwable[parts.size()];
@@ -40,8 +44,18 @@ public final class Parts {
     if (wanted <= 0 || !Budget.mayBeShared() || !Separation.holds(parts)) {
       return false;
     }
-    new Parts(parts, crew).run(wanted);
+    new Parts(parts, crew, Budget.current()).run(wanted);
     return true;
+  }
+
+  /** For parts of the runtime's own, which are known to be apart and run no program's code. */
+  public static void runUnchecked(List<Part> parts, Crew crew) {
+    int wanted = parts.size() < 2 ? 0 : Math.min(parts.size() - 1, crew.idle());
+    if (wanted > 0) {
+      new Parts(parts, crew, null).run(wanted);
+    } else {
+      parts.forEach(Part::run);
+    }
   }
 
   private void run(int wanted) {
@@ -73,7 +87,11 @@ public final class Parts {
         if (further > 0) {
           crew.offer(() -> help(further - 1));
         }
-        Budget.current().help(budget, () -> runFrom(first));
+        if (budget == null) {
+          runFrom(first);
+        } else {
+          Budget.current().help(budget, () -> runFrom(first));
+        }
       }
     } catch (VirtualMachineError limit) {
       fatal = limit;

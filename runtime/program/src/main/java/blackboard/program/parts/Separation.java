@@ -10,7 +10,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,7 @@ final class Separation {
   private record Visit(Object object, int part) {}
 
   @SuppressWarnings("IdentityHashMapUsage")
-  private final Map<Object, Claim> claims = new IdentityHashMap<>(1024);
+  private final Map<Object, Claim> claims = new IdentityHashMap<>(2048);
 
   private final ArrayDeque<Visit> visits = new ArrayDeque<>();
   private boolean holds = true;
@@ -98,12 +97,14 @@ final class Separation {
     switch (form.kind) {
       case VALUE -> {}
       case UNKNOWN -> holds = false;
-      case VIEW -> form.references.forEach(field -> read(valueOf(field, object), part));
+      case VIEW -> read(valueOf(form.references.getFirst(), object), part);
       case ARRAY -> {
         if (Array.getLength(object) > 0
             && claim(object, part, true) != null
             && object instanceof Object[] elements) {
-          Arrays.stream(elements).forEach(element -> reach(element, part));
+          for (Object element : elements) {
+            reach(element, part);
+          }
         }
       }
       case FIXED_LIST, FIXED_OBJECT, CHANGEABLE_OBJECT -> {

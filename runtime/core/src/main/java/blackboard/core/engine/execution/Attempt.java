@@ -80,6 +80,11 @@ final class Attempt implements Out {
   /** A batch runs on one thread. */
   final Budget budget = Budget.current();
 
+  /** What a task that was helped leaves of closing its rows, so that this can be helped too. */
+  final List<Part> patchWriters = new ArrayList<>(0);
+
+  boolean wasHelped;
+
   private final Context context;
   private final TypePlan plan;
   private final Throttle throttle;
@@ -126,6 +131,10 @@ final class Attempt implements Out {
     triggerLength = input.remaining();
     heldBack = false;
     lacksRoom = false;
+    wasHelped = false;
+    if (!patchWriters.isEmpty()) {
+      patchWriters.clear();
+    }
     if (!taken.isEmpty()) {
       taken.clear();
     }
@@ -152,6 +161,10 @@ final class Attempt implements Out {
     task.rule.body().run(trigger, binding.arguments, this);
     for (int i = 0; i < tableCount; i++) {
       tables.get(i).closeRows(keepsRowsDecoded);
+    }
+    if (!patchWriters.isEmpty()) {
+      Parts.runUnchecked(patchWriters, crew());
+      patchWriters.clear();
     }
     return true;
   }
@@ -263,9 +276,15 @@ final class Attempt implements Out {
 
   @Override
   public void inParts(List<? extends Part> parts) {
-    if (!Parts.runWithHelp(parts, Crew.ofThisThread())) {
+    if (Parts.runWithHelp(parts, crew())) {
+      wasHelped = true;
+    } else {
       Out.super.inParts(parts);
     }
+  }
+
+  Crew crew() {
+    return Crew.ofThisThread();
   }
 
   @Override

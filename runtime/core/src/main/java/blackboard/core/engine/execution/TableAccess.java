@@ -8,6 +8,9 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.OpenRow;
 import blackboard.program.TupleType;
+import blackboard.program.parts.Parts;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.space.Patch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,9 +51,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   /** The rows that the task has in place. What it does to them lies over {@link #changes}. */
   private @Nullable NavigableMap<Long, OpenRow> openRows;
 
-  private final List<RowPatch> patches = new ArrayList<>(0);
-
-  private record RowPatch(long row, byte[] bytes) {}
+  private final List<Store.RowPatch> patches = new ArrayList<>(0);
 
   /** Sees one changed row, with no parcel if it was removed. */
   interface Changes {
@@ -91,6 +92,10 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   /** Stores what {@link #closeRows} left as patches, and returns whether there was any. */
   boolean storePatches() {
+    if (attempt.wasHelped && patches.size() > 1) {
+      store.patchAtOnce(tree(), high, low, patches, parts -> Parts.runUnchecked(parts, attempt.crew()));
+      return true;
+    }
     for (int i = 0; i < patches.size(); i++) {
       store.patch(tree(), high, low, patches.get(i).row(), patches.get(i).bytes());
     }
@@ -114,7 +119,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     var parcel = new ParcelView();
     boolean placed = isPlacedWithoutArrays(row, open, parcel);
     if (mayPatch && placed && changeOf(row) == null && liesAsOpened(row, open)) {
-      patches.add(new RowPatch(row, open.patch(attempt.level())));
+      addPatch(row, open);
       return;
     }
     parcel.type = type.id();
@@ -129,6 +134,17 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
       }
     }
     changeMap().put(row, Optional.of(parcel));
+  }
+
+  private void addPatch(long row, OpenRow open) {
+    FormatLevel level = attempt.level();
+    if (attempt.wasHelped) {
+      int place = patches.size();
+      patches.add(new Store.RowPatch(row, Patch.empty()));
+      attempt.patchWriters.add(() -> patches.set(place, new Store.RowPatch(row, open.patch(level))));
+    } else {
+      patches.add(new Store.RowPatch(row, open.patch(level)));
+    }
   }
 
   private boolean isPlacedWithoutArrays(long row, OpenRow open, ParcelView parcel) {
