@@ -4,7 +4,8 @@ package blackboard.core.store;
  * A large row that patches change where it lies. All states that have it share its one array, which
  * holds the newest content, and its {@link Journal} has the way back.
  *
- * <p>Only the thread that changes the stores patches it, or one that it waits for, and holds its lock meanwhile.
+ * <p>Only the thread that changes the stores patches it, or one that it waits for, and holds its
+ * lock meanwhile.
  */
 final class PatchedRow {
   static final int OBJECT_BYTES = 32;

@@ -1,14 +1,14 @@
 package blackboard.core.store;
 
-import blackboard.program.TupleCosts;
 import blackboard.api.Part;
+import blackboard.program.TupleCosts;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Patch;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -93,7 +93,8 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   /** Stores what {@link #closeRows} left as patches, and returns whether there was any. */
   boolean storePatches() {
     if (attempt.wasHelped && patches.size() > 1) {
-      store.patchAtOnce(tree(), high, low, patches, parts -> Parts.runUnchecked(parts, attempt.crew()));
+      store.patchAtOnce(
+          tree(), high, low, patches, parts -> Parts.runUnchecked(parts, attempt.crew()));
       return true;
     }
     for (int i = 0; i < patches.size(); i++) {
@@ -141,7 +142,8 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     if (attempt.wasHelped) {
       int place = patches.size();
       patches.add(new Store.RowPatch(row, Patch.empty()));
-      attempt.patchWriters.add(() -> patches.set(place, new Store.RowPatch(row, open.patch(level))));
+      attempt.patchWriters.add(
+          () -> patches.set(place, new Store.RowPatch(row, open.patch(level))));
     } else {
       patches.add(new Store.RowPatch(row, open.patch(level)));
     }
