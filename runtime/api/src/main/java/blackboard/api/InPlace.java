@@ -42,6 +42,19 @@ public interface InPlace<R> {
       }
     }
 
+    /**
+     * Sets each element whose bit is set to the same one of {@code values}. The bits are as {@link
+     * Vectors#differences} gives them. It costs about as much as a copy of the array.
+     */
+    default void setWhere(long[] bits, int[] values) {
+      for (int i = 0; i < bits.length; i++) {
+        for (long rest = bits[i]; rest != 0; rest &= rest - 1) {
+          int index = i << 6 | Long.numberOfTrailingZeros(rest);
+          set(index, values[index]);
+        }
+      }
+    }
+
     /** Copies all the elements to the start of an array. */
     default void copyTo(int[] into) {
       copyTo(0, into, length());

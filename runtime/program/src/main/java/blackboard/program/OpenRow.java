@@ -44,6 +44,7 @@ public final class OpenRow implements InPlace<Object> {
   /** By their offsets. */
   private final List<Words> arrays = new ArrayList<>(4);
 
+  private boolean stored;
   private boolean changed;
   private boolean ended;
 
@@ -122,6 +123,15 @@ public final class OpenRow implements InPlace<Object> {
   public boolean wasOpenedOn(byte[] row, int from, int count) {
     return (row == bytes && from == offset)
         || Arrays.equals(row, from, from + count, bytes, offset, offset + length);
+  }
+
+  /** Notes that its bytes are the store's own. */
+  public void noteStored() {
+    stored = true;
+  }
+
+  public boolean isStored() {
+    return stored;
   }
 
   public boolean isChanged() {
@@ -213,6 +223,32 @@ public final class OpenRow implements InPlace<Object> {
       }
       newer[index] = value;
       marks[index >> 6] |= 1L << index;
+    }
+
+    @Override
+    public void setWhere(long[] where, int[] values) {
+      checkOpen();
+      if (marks != NO_MARKS || additions != null || !fits(where, values)) {
+        Ints.super.setWhere(where, values);
+      } else if (hasAny(where)) {
+        beginMarks();
+        System.arraycopy(values, 0, newer, 0, count);
+        System.arraycopy(where, 0, marks, 0, marks.length);
+      }
+    }
+
+    private static boolean hasAny(long[] where) {
+      long any = 0;
+      for (long bits : where) {
+        any |= bits;
+      }
+      return any != 0;
+    }
+
+    private boolean fits(long[] where, int[] values) {
+      return values.length >= count
+          && where.length == Math.ceilDiv(count, Long.SIZE)
+          && (count % Long.SIZE == 0 || where[where.length - 1] >>> count == 0);
     }
 
     @Override

@@ -40,11 +40,6 @@ record Marks(long[] bits) {
 
   /** Stores the marked times. */
   void copy(int[] times, InPlace.Ints stored) {
-    for (int i = 0; i < bits.length; i++) {
-      for (long rest = bits[i]; rest != 0; rest &= rest - 1) {
-        int index = i << 6 | Long.numberOfTrailingZeros(rest);
-        stored.set(index, times[index]);
-      }
-    }
+    stored.setWhere(bits, times);
   }
 }

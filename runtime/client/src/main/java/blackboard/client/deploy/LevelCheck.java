@@ -34,6 +34,7 @@ public final class LevelCheck {
           new NewMethod(Vectors.class, "minPlusMargins", FormatChange.TASKS_IN_PARTS),
           new NewMethod(Part.class, "run", FormatChange.TASKS_IN_PARTS),
           new NewMethod(InPlace.Ints.class, "copyInto", FormatChange.TASKS_IN_PARTS),
+          new NewMethod(InPlace.Ints.class, "setWhere", FormatChange.ELIMINATION_KERNEL),
           new NewMethod(Out.class, "mayEmit", FormatChange.ASKING_BEFORE_EMITS),
           new NewMethod(Out.class, "retried", FormatChange.RETRY_MARKS));
 

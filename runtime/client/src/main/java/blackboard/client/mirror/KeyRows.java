@@ -26,8 +26,13 @@ public final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
   private static final int ROW_OVERHEAD_BYTES = 16;
 
-  /** A smaller row stays in the processor's cache, where it is as quickly encoded whole. */
-  private static final int LEAST_SPLIT_BYTES = 16 << 10;
+  /** A smaller row is as quickly encoded whole, and has no arrays that are worth sharing. */
+  private static final int LEAST_SPLIT_BYTES = 1 << 10;
+
+  /** The collector visits each object of a changed key several times, so most share these. */
+  private static final long[] ONLY_ROW_ZERO = {0};
+
+  private static final Object[] IN_ROW_ZERO = {};
 
   /** A thread keeps no larger buffer. */
   private static final long MOST_SCRATCH_BYTES =
@@ -136,12 +141,14 @@ public final class KeyRows<R> implements View<R> {
       }
       weight += length + ROW_OVERHEAD_BYTES;
     }
-    this.rows = i == rows.length ? rows : Arrays.copyOf(rows, i);
-    this.tuples = tuples;
+    int zero = Arrays.binarySearch(rows, 0, i, 0);
+    boolean onlyZero = i == 1 && zero == 0;
+    this.rows = onlyZero ? ONLY_ROW_ZERO : i == rows.length ? rows : Arrays.copyOf(rows, i);
+    this.tuples = onlyZero ? IN_ROW_ZERO : tuples;
     this.takesPatches = before != null || allExact;
     this.oddBytes = odd.isEmpty() ? Map.of() : odd;
     this.weightBytes = weight;
-    this.rowZero = search(0);
+    this.rowZero = zero < 0 ? null : cast(tuples[zero]);
   }
 
   /** Patches a large row without encoding its arrays. It returns null for any other change. */
@@ -213,9 +220,13 @@ public final class KeyRows<R> implements View<R> {
     return index < 0 ? null : tuple(index);
   }
 
-  @SuppressWarnings("unchecked") // The codec was chosen for R.
   private R tuple(int index) {
-    return (R) tuples[index];
+    return tuples == IN_ROW_ZERO ? Objects.requireNonNull(rowZero) : cast(tuples[index]);
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The codec was chosen for R.
+  private static <R> R cast(Object tuple) {
+    return (R) tuple;
   }
 
   @Override

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * them can make it allocate more than they could hold.
  */
 public final class Input {
+  private static final int LINE_BYTES = 64;
+  private static final int MOST_WARMED_BYTES = 16 << 10;
+
+  /** Only keeps the compiler from leaving out the reads of {@link #warm}. */
+  int warmedSum;
+
   private static final int REPORTED_BYTES = 64 << 10;
 
   private byte[] bytes;
@@ -123,6 +129,20 @@ public final class Input {
 
   int storedPosition(int at) {
     return rearranged == null ? at : rearranged.storedPosition(at);
+  }
+
+  /**
+   * Reads a byte from each cache line of what remains, unless that is much. Memory then sends them
+   * all at once, where decoding would wait for one array's length after another.
+   */
+  public void warm() {
+    if (remaining() <= MOST_WARMED_BYTES) {
+      int sum = 0;
+      for (int at = position() + LINE_BYTES, end = position() + remaining(); at < end; at += LINE_BYTES) {
+        sum += array()[at];
+      }
+      warmedSum = sum;
+    }
   }
 
   public int remaining() {

@@ -37,6 +37,9 @@ final class PlainCodec extends Codec<Object> {
     }
   }
 
+  static final int[] NO_INTS = {};
+  static final long[] NO_LONGS = {};
+
   private final Kind kind;
 
   private final int objectBytes;
@@ -175,7 +178,7 @@ final class PlainCodec extends Codec<Object> {
           yield in.split.putBack(in, int.class);
         }
         var from = in.elements(4).asIntBuffer();
-        var array = new int[from.remaining()];
+        var array = from.hasRemaining() ? new int[from.remaining()] : NO_INTS;
         from.get(array);
         yield array;
       }
@@ -190,7 +193,7 @@ final class PlainCodec extends Codec<Object> {
           yield in.split.putBack(in, long.class);
         }
         var from = in.elements(8).asLongBuffer();
-        var array = new long[from.remaining()];
+        var array = from.hasRemaining() ? new long[from.remaining()] : NO_LONGS;
         from.get(array);
         yield array;
       }

@@ -211,7 +211,7 @@ public final class SplitValue {
   Object putBack(Input in, Class<?> element) {
     long length = in.unsigned();
     if (length == 0) {
-      return Array.newInstance(element, 0);
+      return element == int.class ? PlainCodec.NO_INTS : PlainCodec.NO_LONGS;
     }
     Part part = decodedParts < parts.size() ? parts.get(decodedParts++) : BEFORE_ALL;
     if (part.restOffset != in.position()

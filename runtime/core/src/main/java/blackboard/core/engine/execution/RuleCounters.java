@@ -49,6 +49,7 @@ public final class RuleCounters {
   private final Store store;
   private final Map<String, Counts> saved = new TreeMap<>();
   private boolean hasFired;
+  private long firedInAll;
   private final Schema schema;
   final Emissions emissions;
   private final long[] fired;
@@ -68,6 +69,7 @@ public final class RuleCounters {
     byte[] bytes = store.get(Trees.META, Trees.META_TASKS, 0, 0);
     if (bytes != null) {
       saved.putAll(SAVED.decode(bytes).rules());
+      firedInAll = saved.values().stream().mapToLong(Counts::fired).sum();
     }
     for (RuleDef rule : schema.rules()) {
       Counts counts = saved.getOrDefault(rule.name(), new Counts(0, 0));
@@ -103,6 +105,7 @@ public final class RuleCounters {
   void fired(RuleDef rule) {
     hasFired = true;
     fired[rule.index()]++;
+    firedInAll++;
   }
 
   void blocked(Task task) {
@@ -131,13 +134,7 @@ public final class RuleCounters {
 
   /** Also by rules that the program no longer has. */
   public long firedInAll() {
-    long others =
-        saved.entrySet().stream()
-            .filter(entry ->
-                schema.rules().stream().noneMatch(rule -> rule.name().equals(entry.getKey())))
-            .mapToLong(entry -> entry.getValue().fired())
-            .sum();
-    return others + Arrays.stream(fired).sum();
+    return firedInAll;
   }
 
   public List<Reply.HotKey> hotKeys(long clockMillis) {

@@ -45,6 +45,7 @@ class StoredView implements View<Object> {
         check.found(row, input.remaining());
       }
       noteSeen(row);
+      input.warm();
       return type.codec().readAll(input);
     }
     checkLent(row, row);

@@ -181,8 +181,9 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
    */
   private boolean liesAsOpened(long row, OpenRow open) {
     var in = attempt.input;
-    return store.read(tree(), high, low, row, in)
-        && open.wasOpenedOn(in.array(), in.position(), in.remaining());
+    return open.isStored()
+        || (store.read(tree(), high, low, row, in)
+            && open.wasOpenedOn(in.array(), in.position(), in.remaining()));
   }
 
   private OpenRow open(long row) {
@@ -193,8 +194,10 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
         && attempt.decodedRows.get(type, high, low) == null
         && store.read(tree(), high, low, row, attempt.input)) {
       var in = attempt.input;
+      in.warm();
       var open = new OpenRow(type, in.array(), in.position(), in.remaining(), count);
       if (!open.hasStrayPacked()) {
+        open.noteStored();
         return open;
       }
     }
