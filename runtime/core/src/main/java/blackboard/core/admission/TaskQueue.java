@@ -23,6 +23,7 @@ final class TaskQueue implements Workload {
   private long delayMillis;
   private long targetMillis = TARGET_MILLIS;
 
+  private int heardFrom;
   private long heardExcessMillis;
   private long heardUntilMillis;
 
@@ -48,9 +49,11 @@ final class TaskQueue implements Workload {
     targetMillis = TARGET_MILLIS + 2L * figures.spanMillis();
   }
 
+  /** A later word replaces its speaker's last, or a jam's echoes would outlast it by far. */
   @Override
   public void hear(int from, long excessMillis) {
-    if (nowMillis >= heardUntilMillis || excessMillis >= heardExcessMillis) {
+    if (from == heardFrom || excessMillis >= heardExcess()) {
+      heardFrom = from;
       heardExcessMillis = excessMillis;
       heardUntilMillis = nowMillis + Math.min(excessMillis, HEARSAY_MILLIS);
     }

@@ -6,7 +6,7 @@ sealed interface Workload permits TaskQueue, RunSize {
 
   void note(Admission.Figures figures);
 
-  /** A partition that this one feeds has work for so long. */
+  /** A partition that this one feeds has work for so long, or 0 if it has room. */
   void hear(int from, long millis);
 
   /** What those that feed this one should hear. */

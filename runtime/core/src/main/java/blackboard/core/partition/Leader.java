@@ -114,7 +114,7 @@ final class Leader {
     }
     // In runs what a partition hears goes undiminished into what it tells, so it must not go round.
     boolean mayEcho = parts.isInRuns() && context.isInTier(from);
-    if (mail.excessMillis() > 0 && senders.feeds(from) && !mayEcho) {
+    if (mail.excessMillis() == 0 ? !parts.isInRuns() : senders.feeds(from) && !mayEcho) {
       parts.intake.hear(from, mail.excessMillis());
     }
     boolean bringsWork = false;

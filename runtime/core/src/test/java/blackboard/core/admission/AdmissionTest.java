@@ -76,6 +76,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aReceiverThatHasRoomAgainHoldsNobodyBack() {
+    var idle = new Admission.Figures(false, 0, 0, 0, 0, 0, 0);
+    admission.hear(1, 500);
+    admission.hear(2, 0);
+    step(idle);
+    assertThat(admission.grant(1).triggers()).isZero();
+    admission.hear(1, 0);
+    step(idle);
+    assertThat(admission.grant(1).triggers()).isPositive();
+    assertThat(admission.excessToTell()).isZero();
+  }
+
+  @Test
   void aReceiverThatFallsSilentSoonHoldsNobodyBack() {
     var idle = new Admission.Figures(false, 0, 0, 0, 0, 0, 0);
     admission.hear(1, 60_000);
