@@ -59,6 +59,7 @@ class SampleBytesTest {
           "Vectors.minPlusMargins(",
           "api.ReadOnlyInts",
           "InPlace$Ints.copyInto(",
+          "InPlace$Ints.setWhere(",
           "Vectors.minPlusProduct(",
           "Out.mayEmit(",
           "Out.retried(",

@@ -38,6 +38,40 @@ class OpenRowTest {
   }
 
   @Test
+  void onlyMarkedElementsAreSetWhateverCameBefore() {
+    for (int length = 1; length < 200; length++) {
+      var model = new Counts(1, random.ints(length).toArray(), new int[] {7});
+      byte[] bytes = type.codec().encode(model);
+      var row = new OpenRow(type, bytes, 0, bytes.length, () -> {});
+      InPlace.Ints stored = row.ints(counts -> ((Counts) counts).first());
+      stored.setWhere(new long[Math.ceilDiv(length, Long.SIZE)], new int[length]);
+      assertThat(row.isChanged()).isFalse();
+      if (length % 3 == 0) change(stored, model.first());
+      for (int round = 0; round < 2; round++) {
+        int[] values = random.ints(length + round).toArray();
+        long[] bits = new long[Math.ceilDiv(length, Long.SIZE)];
+        for (int i = random.nextInt(5); i < length; i += 1 + random.nextInt(5)) {
+          bits[i >> 6] |= 1L << i;
+          model.first()[i] = values[i];
+        }
+        stored.setWhere(bits, values);
+        Arrays.fill(values, 0);
+        Arrays.fill(bits, 0);
+        assertThat(row.toBytes()).isEqualTo(type.codec().encode(model));
+      }
+    }
+  }
+
+  @Test
+  void aMarkPastTheEndOfAnArrayIsRefused() {
+    byte[] bytes = type.codec().encode(new Counts(1, new int[3], new int[3]));
+    InPlace.Ints stored =
+        new OpenRow(type, bytes, 0, bytes.length, () -> {}).ints(it -> ((Counts) it).first());
+    assertThatIndexOutOfBoundsException()
+        .isThrownBy(() -> stored.setWhere(new long[] {1 << 3}, new int[8]));
+  }
+
+  @Test
   void neighboursThatAreSetAlikeInALongArrayShareAStep() {
     var model = new Counts(1, new int[0], random.ints(50_000).toArray());
     byte[] bytes = type.codec().encode(model);

@@ -13,13 +13,9 @@ import org.jspecify.annotations.Nullable;
  * them can make it allocate more than they could hold.
  */
 public final class Input {
+  private static final int REPORTED_BYTES = 64 << 10;
   private static final int LINE_BYTES = 64;
   private static final int MOST_WARMED_BYTES = 16 << 10;
-
-  /** Only keeps the compiler from leaving out the reads of {@link #warm}. */
-  int warmedSum;
-
-  private static final int REPORTED_BYTES = 64 << 10;
 
   private byte[] bytes;
   private int position;
@@ -30,6 +26,9 @@ public final class Input {
   long itemsLeft = Long.MAX_VALUE;
 
   long unpackedBytes;
+
+  /** Only keeps the compiler from leaving out the reads of {@link #warm}. */
+  int warmedSum;
 
   private long objectBytes;
   private long reportedBytes;
@@ -136,10 +135,10 @@ public final class Input {
    * all at once, where decoding would wait for one array's length after another.
    */
   public void warm() {
-    if (remaining() <= MOST_WARMED_BYTES) {
+    if (remaining() > LINE_BYTES && remaining() <= MOST_WARMED_BYTES) {
       int sum = 0;
-      for (int at = position() + LINE_BYTES, end = position() + remaining(); at < end; at += LINE_BYTES) {
-        sum += array()[at];
+      for (int at = position + LINE_BYTES; at < end; at += LINE_BYTES) {
+        sum += bytes[at];
       }
       warmedSum = sum;
     }
