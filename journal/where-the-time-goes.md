@@ -140,3 +140,14 @@ Every limit on delay was missed in both runs, and the median freshness is far fr
 - **A joiner now makes do with its first leads for 10 s,** if they are busy (`FirstLeads`). This one led a single partition until it was warm, and stalled one stage for 2.8 s and two for under 1 s, where the first had six of 0.6 to 1.9 s.
   The worst freshness after the join was 6.7 s against 8.8. That is one run each on unlike machines, and no cure: the first stage waited 1.2 s before its first batch, and computed for 0.9.
 - The start script took only nodes that were `up` for present. Idle virtual machines were `slow`, so it waited for five minutes. No rehearsal on one machine could have shown that.
+
+## The third question
+
+Since then [followers practise](followers-that-practise.md), a slow node's [leads move only where that pays](leads-that-pile-up.md), and a wide cell has several cores. The doors, the checkpoints and the loader have changed too.
+
+1. Does any node still lead cold, after a join, a death or a verdict of slowness? If not, what sets the freshness p99?
+2. How many nodes call themselves slow on such machines now, and how evenly do the subtrees' leads lie?
+3. What is left of the chain of wide cells, and what is the longest part of a run now?
+4. Do lookups keep their limit once the drivers have quiet machines?
+
+One machine can answer none of these, for the same reason as before. The run keeps the second's size. A few more machines are started than it needs, and those that compute most slowly in a short trial are given back.
