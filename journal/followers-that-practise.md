@@ -41,6 +41,11 @@ One run each, on seven cores that other work crowded, so only times on a core ar
 
 The joiner's takes fell from 505 ms to 30 within 5 s, and stayed near 20 for some seconds more, until the optimizing compiler came to them. It spent 5.5 s on 219 takes.
 
+A profile of a steady job on 32 cores then showed 6% of the nodes' samples in practice, since a take copies each row that it patches. So the rest of 30 s now doubles, up to four minutes. That was not profiled again.
+
+**In the simulator, practice broke a test of admission.** A simulated clock leaps at each reading, by up to 0.3 ms, and takes made one node's leap by seconds while it led another partition.
+A take now goes by its own time on a core, which moves no other thread's clock. The search also showed that a lone coordinator's take could go on into the next run.
+
 ## What is left
 
 - The calls of a door and the intake of chunks are not practised. The door's first run took 29 ms in place of 1.3.

@@ -39,3 +39,18 @@ The busiest leads go first, since they are the longest links of the chain. Idle 
 | [Packets a second](two-machines-lost.md) on twelve nodes | 207,000 | 256,000 |
 
 So a dead node's leads still go to its two partners, until its replicas are rebuilt.
+
+## On real processes
+
+`tools/stolen-time.sh` has six nodes of two cores, of which one loses 36% of its time, at 80,000 updates a second. Two copies ran at once on 32 idle cores, three times, with 25 s for each phase.
+Figures are p99s in ms, sound and then robbed. The second row also has [practice](followers-that-practise.md).
+
+| | Freshness | Acknowledgements, robbed |
+|---|---|---|
+| All go | 848, 469; 647, 586; 432, **655**; 451, 473; 444, 436; 459, 444 | 34 to 60 |
+| While that pays | 487, **868**; 490, **1,073**; 664, 438; 635, 432; 453, 498; 461, 533 | 34 to 73 |
+
+**This rig shows no gain, and may show a loss.** The aim is a rise of a quarter at most. It was missed in one run of six before, and in two now. Those two ran together, and sound phases had such spikes in pairs too, so the shared machine may be their cause.
+But their medians also rose, by 7 and 11%. One slow node in six makes no pile, and a robbed node of two cores has little left beside its followers' work.
+
+Counting the theft twice would hand everything over there. In the model it gives up half of the gain: 3.02, between 2.75 and 3.30. It was not built, since a pile costs a large cluster far more.

@@ -146,3 +146,8 @@ It also gave five weakened tests their strength back. All passed on the product 
 ## A key is hot only from four samples
 
 `SpaceFiguresTest.aKeyIsNoLongerHotAfterAMinuteWithoutTasks` expected the key of a single task to be hot, which was the dashboard's fault. It now writes 1,000 tasks at that key, and first checks that 2,000 different keys give none.
+
+## A simulated thread's own time
+
+No test's limit, workload or seed changed. `SimProcess` gained `threadNanos`, whose readings do not move the process's clock, and a follower's practice reads only that. Before, practice made that clock leap by seconds, and `BurstsTest.aSlowLaterTierHoldsWritesBack` failed.
+`PracticeTest` was rewritten with the mechanism, and `FirstLeadsTest` went with its class. Nobody else has checked these yet.

@@ -34,6 +34,7 @@ final class SimProcess implements Network {
   private final Consumer<RuntimeException> uncaught;
   private final double clockRate;
   private final long nanosPerReading;
+  private long threadOffsetNanos;
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> frozen = new ArrayDeque<>();
@@ -276,6 +277,13 @@ final class SimProcess implements Network {
       clockOffsetNanos += weather.clocksAgree() ? MICROS : nanosPerReading;
     }
     return clockOffsetNanos + elapsedNanos();
+  }
+
+  /** It leaps as the clock does, and also by itself, which no other thread sees. */
+  @Override
+  public long threadNanos() {
+    threadOffsetNanos += weather.clocksAgree() ? MICROS : nanosPerReading;
+    return clockOffsetNanos + threadOffsetNanos;
   }
 
   /** Has the worker's job that is running here, if any, take so long by this process's clock. */

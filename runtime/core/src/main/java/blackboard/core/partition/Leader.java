@@ -607,6 +607,10 @@ final class Leader {
     return report.figures(busyNanos);
   }
 
+  long version() {
+    return ledger.version();
+  }
+
   /** See {@link Engine#nextStage}. */
   int nextStage() {
     Engine engine = parts.currentEngine();

@@ -14,11 +14,16 @@ import org.jspecify.annotations.Nullable;
  * and again until it is about as quick, and after that only rarely.
  */
 final class Practice {
-  /** Once it has kept up. That is about a hundredth of its leader's work. */
-  static final long REST_NANOS = 30_000_000_000L;
+  /** Once it has kept up. The rest doubles each time, while the same work goes on. */
+  private static final long FIRST_REST_NANOS = 30_000_000_000L;
+
+  private static final long LONGEST_REST_NANOS = 8 * FIRST_REST_NANOS;
+
+  /** What comes after such a pause in the samples may be other work, as traffic after a load. */
+  private static final long PAUSE_NANOS = 3 * Sampler.PERIOD_MILLIS * 1_000_000;
 
   /** A node that stays behind for so long is slow for some other reason. */
-  static final long LONGEST_COLD_NANOS = 30_000_000_000L;
+  private static final long LONGEST_COLD_NANOS = 30_000_000_000L;
 
   /** It is over before the leader's next sample. */
   private static final long SAMPLE_NANOS = (Sampler.PERIOD_MILLIS - 1000) * 1_000_000;
@@ -42,17 +47,20 @@ final class Practice {
   private boolean isBehind;
   private long sampleEndNanos;
   private long leadersNanos;
-  private long ownNanos;
   private @Nullable Take take;
   private long nextTakeNanos;
-  private long restEndNanos;
+  private long judgedNanos;
+  private long restNanos;
+  private long sampledNanos;
+  private int revision;
 
   Practice(Group group, SpaceSpec spec, Surroundings node) {
     this.group = group;
     this.spec = spec;
     this.node = node;
-    restEndNanos = node.nanos();
-    coldUntilNanos = restEndNanos;
+    judgedNanos = node.nanos();
+    sampledNanos = judgedNanos;
+    coldUntilNanos = judgedNanos;
   }
 
   /** Whether it has yet to keep up with a sample, and may still do so. Any thread may ask. */
@@ -62,7 +70,7 @@ final class Practice {
 
   /** Takes the cue of an entry that has just been applied. */
   void hear(Cue cue, Supplier<HeldState> state) {
-    if (cue.equals(Cue.SAMPLE) && node.nanos() - restEndNanos >= 0 && mayPractise()) {
+    if (cue.equals(Cue.SAMPLE) && hasRested() && mayPractise()) {
       dropSample();
       sample = state.get();
       nextTakeNanos = node.nanos();
@@ -74,6 +82,18 @@ final class Practice {
     } else if (cue.endsSample() && sample != null && leadersNanos == 0) {
       leadersNanos = cue.leadersMicros() * 1000;
     }
+  }
+
+  /** Called for each sample. */
+  private boolean hasRested() {
+    long now = node.nanos();
+    int newest = node.program().map(it -> it.spec().revision()).orElse(0);
+    if (newest != revision || now - sampledNanos > PAUSE_NANOS) {
+      restNanos = Math.min(restNanos, FIRST_REST_NANOS);
+    }
+    revision = newest;
+    sampledNanos = now;
+    return now - judgedNanos >= restNanos;
   }
 
   private boolean mayPractise() {
@@ -100,27 +120,26 @@ final class Practice {
       }
       take = new Take(group, spec, node, held.store());
     }
-    long threadNanos = node.threadNanos();
-    boolean goesOn = take.step();
-    ownNanos += node.threadNanos() - threadNanos;
-    if (goesOn) {
+    if (take.step()) {
       return 0;
     }
-    judge();
+    judge(take.workedNanos());
     return GAP_MILLIS;
   }
 
-  private void judge() {
+  private void judge(long ownNanos) {
     node.delays().timeline.note("take", group.partition(), ownNanos / 1000, leadersNanos / 1000);
     long now = node.nanos();
     boolean keepsUp = ownNanos <= KEEPS_UP_FACTOR * leadersNanos + SLACK_NANOS;
     if (keepsUp || !isCold()) {
       isBehind = !keepsUp;
       coldUntilNanos = now;
-      restEndNanos = now + REST_NANOS;
+      judgedNanos = now;
+      restNanos = Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS);
       dropSample();
     } else {
       endTake();
+      restNanos = 0;
       nextTakeNanos = now + GAP_MILLIS * 1_000_000;
     }
   }
@@ -144,7 +163,6 @@ final class Practice {
 
   private void endTake() {
     take = null;
-    ownNanos = 0;
     node.practiceTurn().giveBack(this);
   }
 }

@@ -23,6 +23,7 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Leads a fork of a state through the rest of its run, as if no other partition sent anything. All
@@ -32,10 +33,10 @@ final class Take implements Leadership {
   private static final int MOST_BATCHES = 500;
 
   /** The node as a take sees it. A take lasts moments, so it is charged to no real account. */
-  private record Apart(Surroundings node, Quota quota, SpaceDelays delays) implements Surroundings {
+  private record Apart(Surroundings node, Quota quota, SpaceDelays delays, LongSupplier clock) implements Surroundings {
     @Override
     public long nanos() {
-      return node.nanos();
+      return clock.getAsLong();
     }
 
     @Override
@@ -79,27 +80,35 @@ final class Take implements Leadership {
     }
   }
 
+  private final Surroundings node;
   private final UncommittedEntries log;
   private final Leader leader;
   private final long mostBytes;
   private Phase phase;
+  private long stepBeganNanos;
+  private long workedNanos;
   private int proposals;
   private int batches;
 
   Take(Group group, SpaceSpec spec, Surroundings node, Store state) {
+    this.node = node;
+    stepBeganNanos = node.threadNanos();
     var apart =
-        new Apart(node, new Quota(Account.forHeap(1L << 40)), new SpaceDelays(Timeline.NONE));
+        new Apart(node, new Quota(Account.forHeap(1L << 40)), new SpaceDelays(Timeline.NONE), this::nanos);
     mostBytes = node.queueBytes();
     phase = Meta.of(state, spec.firstVersion()).phase();
-    log = new UncommittedEntries(this, state, node::nanos);
+    log = new UncommittedEntries(this, state, this::nanos);
     var room = new LeadersRoom(apart, this, new Footprint(apart.quota()));
     leader = new Leader(group, spec, new LeadersSurroundings(apart, room), this, log);
     open(Math.max(0, phase.stage()));
+    workedNanos = nanos();
   }
 
   /** Runs one batch, and says whether there is more to do. */
   boolean step() {
+    stepBeganNanos = node.threadNanos();
     boolean more = leader.step() == 0;
+    workedNanos = nanos();
     for (; proposals > 0; proposals--) {
       log.committed();
     }
@@ -108,7 +117,18 @@ final class Take implements Leadership {
       open(next);
       more = true;
     }
-    return more && ++batches < MOST_BATCHES && log.proposedBytes() < mostBytes;
+    // A coordinator that waits for nobody would go on to the next run, and all its writes.
+    return more && leader.version() == phase.version() && ++batches < MOST_BATCHES && log.proposedBytes() < mostBytes;
+  }
+
+  /** Its time on a core so far. */
+  long workedNanos() {
+    return workedNanos;
+  }
+
+  /** Its only clock, so that all takes of a sample have like batches, however busy the node is. */
+  private long nanos() {
+    return workedNanos + node.threadNanos() - stepBeganNanos;
   }
 
   private void open(int stage) {

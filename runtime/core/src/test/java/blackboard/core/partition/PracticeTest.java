@@ -64,6 +64,17 @@ class PracticeTest {
   }
 
   @Test
+  void theRestGrowsUntilTheWorkPauses() {
+    lead(24 * RUNS_PER_SAMPLE);
+    assertThat(follower.opened).hasSize(3);
+    leader.taskMillis = 0;
+    lead(4 * RUNS_PER_SAMPLE);
+    leader.taskMillis = 10;
+    lead(2 * RUNS_PER_SAMPLE);
+    assertThat(follower.opened).hasSize(4);
+  }
+
+  @Test
   void aSlowFollowerIsColdAndRepeatsUntilItKeepsUpAndKeepsNothingOfThat() {
     follower.taskMillis = 40;
     lead(2 * RUNS_PER_SAMPLE);
