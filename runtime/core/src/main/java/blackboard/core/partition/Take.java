@@ -33,7 +33,8 @@ final class Take implements Leadership {
   private static final int MOST_BATCHES = 500;
 
   /** The node as a take sees it. A take lasts moments, so it is charged to no real account. */
-  private record Apart(Surroundings node, Quota quota, SpaceDelays delays, LongSupplier clock) implements Surroundings {
+  private record Apart(Surroundings node, Quota quota, SpaceDelays delays, LongSupplier clock)
+      implements Surroundings {
     @Override
     public long nanos() {
       return clock.getAsLong();
@@ -94,7 +95,11 @@ final class Take implements Leadership {
     this.node = node;
     stepBeganNanos = node.threadNanos();
     var apart =
-        new Apart(node, new Quota(Account.forHeap(1L << 40)), new SpaceDelays(Timeline.NONE), this::nanos);
+        new Apart(
+            node,
+            new Quota(Account.forHeap(1L << 40)),
+            new SpaceDelays(Timeline.NONE),
+            this::nanos);
     mostBytes = node.queueBytes();
     phase = Meta.of(state, spec.firstVersion()).phase();
     log = new UncommittedEntries(this, state, this::nanos);
@@ -118,7 +123,10 @@ final class Take implements Leadership {
       more = true;
     }
     // A coordinator that waits for nobody would go on to the next run, and all its writes.
-    return more && leader.version() == phase.version() && ++batches < MOST_BATCHES && log.proposedBytes() < mostBytes;
+    return more
+        && leader.version() == phase.version()
+        && ++batches < MOST_BATCHES
+        && log.proposedBytes() < mostBytes;
   }
 
   /** Its time on a core so far. */
