@@ -1,5 +1,8 @@
 package blackboard.web;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -7,14 +10,15 @@ import java.util.Arrays;
  * fraction is written from its digits, since printing a double costs several times as much.
  */
 public final class JsonBytes {
-  /** A sign, nineteen digits and a point. */
-  private static final int LONGEST_NUMBER = 21;
+  /** A sign, nineteen digits and a point, and the rest of a word that is written past them. */
+  private static final int NUMBER_ROOM = 21 + Long.BYTES;
 
-  private static final long[] POWERS_OF_TEN = new long[19];
+  /** Digits are worked out eight at a time, one in each byte of a word. */
+  private static final int WORD_LIMIT = 100_000_000;
 
-  static {
-    Arrays.setAll(POWERS_OF_TEN, power -> Math.powExact(10L, power));
-  }
+  private static final long ZEROS = 0x3030_3030_3030_3030L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes;
   private int size;
@@ -29,6 +33,18 @@ public final class JsonBytes {
     makeRoom(text.length());
     text.getBytes(0, text.length(), bytes, size);
     size += text.length();
+    return this;
+  }
+
+  /** Appends a string whose text is ASCII and needs no escapes. */
+  @SuppressWarnings("deprecation") // As above.
+  public JsonBytes quoted(String text) {
+    int length = text.length();
+    makeRoom(length + 2);
+    bytes[size] = '"';
+    text.getBytes(0, length, bytes, size + 1);
+    bytes[size + length + 1] = '"';
+    size += length + 2;
     return this;
   }
 
@@ -59,27 +75,21 @@ public final class JsonBytes {
 
   /** The value must not be {@link Long#MIN_VALUE}. */
   public JsonBytes number(long value) {
-    makeRoom(LONGEST_NUMBER);
-    if (value < 0) bytes[size++] = '-';
-    long rest = Math.absExact(value);
-    // A bit is 1233/4096 of a digit.
-    int guess = ((Long.SIZE - Long.numberOfLeadingZeros(rest)) * 1233) >>> 12;
-    digits(rest, (rest | 1) >= POWERS_OF_TEN[guess] ? guess + 1 : guess);
-    return this;
+    return decimal(value, 0);
   }
 
   /** Appends a count of tenths as a decimal. */
   public JsonBytes tenths(long count) {
-    return decimal(count, 1, 10);
+    return decimal(count, 1);
   }
 
   public JsonBytes thousandths(long count) {
-    return decimal(count, 3, 1000);
+    return decimal(count, 3);
   }
 
   /** Appends a count of millionths as a decimal. */
   public JsonBytes sixPlaces(int count) {
-    return decimal(count, 6, 1_000_000);
+    return decimal(count, 6);
   }
 
   /** The same, with no needless zeros after the first place. */
@@ -89,27 +99,41 @@ public final class JsonBytes {
     return this;
   }
 
-  /** The unit is ten to the power of the places. As a constant, it costs no division. */
-  private JsonBytes decimal(long count, int places, int unit) {
-    if (count < 0) raw('-');
-    long whole = Math.absExact(count) / unit;
-    number(whole).raw('.').makeRoom(places);
-    digits(Math.absExact(count) - whole * unit, places);
+  /** There are fewer than eight places. */
+  private JsonBytes decimal(long count, int places) {
+    makeRoom(NUMBER_ROOM);
+    if (count < 0) bytes[size++] = '-';
+    long rest = Math.absExact(count);
+    long word;
+    int zeros = 0;
+    if (rest < WORD_LIMIT) {
+      word = digitsOf(rest);
+      zeros = Math.min(Long.numberOfTrailingZeros(word) / Byte.SIZE, Long.BYTES - 1 - places);
+    } else {
+      number(rest / WORD_LIMIT);
+      word = digitsOf(rest % WORD_LIMIT);
+    }
+    word |= ZEROS;
+    WORDS.set(bytes, size, word >>> (Byte.SIZE * zeros));
+    size += Long.BYTES - zeros - places;
+    if (places > 0) {
+      WORDS.set(bytes, size, (word >>> (Long.SIZE - Byte.SIZE * places)) << Byte.SIZE | '.');
+      size += 1 + places;
+    }
     return this;
   }
 
-  private void digits(long value, int count) {
-    byte[] out = bytes;
-    int first = size;
-    int end = first + count;
-    size = end;
-    long rest = value;
-    for (; end - first >= 2; end -= 2, rest /= 100) {
-      int two = (int) (rest % 100);
-      out[end - 2] = (byte) ('0' + two / 10);
-      out[end - 1] = (byte) ('0' + two % 10);
-    }
-    if (end > first) out[first] = (byte) ('0' + rest);
+  /**
+   * The eight digits of a number, the first in the lowest byte. All parts of the word are split at
+   * once, in halves and again; 10,486 / 2^20 is a hundredth and 103 / 2^10 a tenth, closely enough.
+   */
+  private static long digitsOf(long number) {
+    long high = number / 10_000;
+    long fours = high | (number - high * 10_000) << 32;
+    long hundreds = (fours * 10_486 >>> 20) & 0x7F_0000_007FL;
+    long twos = hundreds | (fours - hundreds * 100) << 16;
+    long tens = (twos * 103 >>> 10) & 0xF_000F_000F_000FL;
+    return tens | (twos - tens * 10) << 8;
   }
 
   private void makeRoom(int more) {

@@ -66,8 +66,12 @@ record Lookout(StreetView streets) {
   }
 
   private List<Road> others(Road in, Piece next, Road out) {
+    Junction junction = streets.junctionAt(next.vertex());
+    if (out.near() == next.from().id() && junction.joinsOnly(in.far(), out.far())) {
+      return List.of();
+    }
     var sight = new Sight(streets, out);
-    sight.look(next.vertex(), in.far(), next.from().id(), streets.junctionAt(next.vertex()), true);
+    sight.look(next.vertex(), in.far(), next.from().id(), junction, true);
     return sight.roads;
   }
 
@@ -90,7 +94,7 @@ record Lookout(StreetView streets) {
     private final LongArrayList twins = new LongArrayList(2);
     private final StreetView streets;
 
-    /** The route's own road, which is left out. Most nodes have no other. */
+    /** The route's own road, which is left out. It has a bearing, so it leads to no twin. */
     private final @Nullable Road taken;
 
     Sight(StreetView streets, @Nullable Road taken) {
@@ -103,14 +107,12 @@ record Lookout(StreetView streets) {
       Located here = streets.spotAt(junction.vertex());
       for (int arm = 0; arm < junction.armCount(); arm++) {
         long to = junction.neighbour(arm);
-        if (to == from || twins.contains(to)) {
+        boolean isTaken = taken != null && taken.near() == node && taken.far() == to;
+        if (to == from || isTaken || twins.contains(to)) {
           continue;
         }
         long beyond = streets.beyond(junction, arm);
         boolean isTwin = here.isTwinOf(streets.spotAt(beyond));
-        if (!isTwin && taken != null && taken.near() == node && taken.far() == to) {
-          continue;
-        }
         boolean allowed =
             mayCome
                 && junction.leadsOut(arm)

@@ -68,13 +68,14 @@ enum Geometry {
   private static int farthest(double[] x, double[] y, int first, int last, double tolerance) {
     double chordX = x[last] - x[first];
     double chordY = y[last] - y[first];
-    double chordSquared = Math.max(1e-9, chordX * chordX + chordY * chordY);
+    double perChord = 1 / Math.max(1e-9, chordX * chordX + chordY * chordY);
     int farthest = -1;
     double most = tolerance * tolerance;
     for (int i = first + 1; i < last; i++) {
       double east = x[i] - x[first];
       double north = y[i] - y[first];
-      double share = Math.clamp((east * chordX + north * chordY) / chordSquared, 0, 1);
+      double share = (east * chordX + north * chordY) * perChord;
+      share = share < 0 ? 0 : share > 1 ? 1 : share;
       east -= share * chordX;
       north -= share * chordY;
       if (east * east + north * north > most) {

@@ -27,7 +27,7 @@ final class Reply {
   }
 
   Reply name(String word) {
-    value().raw('"').raw(word).raw('"').raw(':');
+    value().quoted(word).raw(':');
     return this;
   }
 
@@ -60,7 +60,7 @@ final class Reply {
 
   /** A text that needs no escapes. */
   Reply word(String word) {
-    value().raw('"').raw(word).raw('"');
+    value().quoted(word);
     return this;
   }
 

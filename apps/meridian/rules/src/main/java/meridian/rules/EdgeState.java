@@ -62,8 +62,7 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
   }
 
   /** An edge of a cell that routes may use. */
-  public static EdgeState ofOpen(Shape shape, Weights weights, long from, long to) {
-    int slot = shape.slot(from, to);
+  public static EdgeState ofOpen(Shape shape, Weights weights, long from, long to, int slot) {
     int loaded = shape.edges().loaded()[slot];
     return new EdgeState(
         from, to, loaded, weights.edges()[slot], Stated.has(weights.stated(), slot), false);

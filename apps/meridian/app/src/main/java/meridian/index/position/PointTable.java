@@ -88,7 +88,7 @@ public final class PointTable {
     TripTable.Row row = ownRow(number, lengths);
     boolean isDirected = starts.get(number).isDirected();
     TripTable.Row swung = null;
-    for (int column = 0; column < finishes.size(); column++) {
+    for (int column = 0; hasDirections && column < finishes.size(); column++) {
       if (row.times()[column] == Route.UNREACHABLE
           && (isDirected || finishes.get(column).isDirected())) {
         swung = swung == null ? lastResort().ownRow(number, lengths) : swung;

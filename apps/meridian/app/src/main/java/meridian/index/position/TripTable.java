@@ -47,6 +47,8 @@ public final class TripTable {
   private final Points starts;
   private final Points finishes;
   private final PointTable points;
+  private final int[] columns;
+  private final int[] movingColumns;
 
   public TripTable(
       List<TripEnd> from, List<TripEnd> to, BiFunction<List<Snap>, List<Snap>, PointTable> search) {
@@ -55,6 +57,8 @@ public final class TripTable {
     starts = Points.of(from);
     finishes = Points.of(to);
     points = search.apply(starts.snaps, finishes.snaps);
+    columns = IntStream.range(0, to.size()).toArray();
+    movingColumns = IntStream.range(0, to.size()).filter(finishes::moves).toArray();
   }
 
   public int rowCount() {
@@ -68,9 +72,8 @@ public final class TripTable {
         new Row(
             Arrays.copyOf(nearest.times, to.size()),
             Arrays.copyOf(nearest.metres, lengths ? to.size() : 0));
-    for (int column = 0; column < row.times.length; column++) {
-      if ((starts.moves(number) || finishes.moves(column))
-          && !from.get(number).isJoinedTo(to.get(column))) {
+    for (int column : starts.moves(number) ? columns : movingColumns) {
+      if (!from.get(number).isJoinedTo(to.get(column))) {
         row.times[column] = moved.times[finishes.onNetwork[column]];
         if (lengths) {
           row.metres[column] = moved.metres[finishes.onNetwork[column]];

@@ -40,6 +40,9 @@ final class OneToMany {
 
   private final long[] least;
 
+  /** For each of those costs, the position of the boundary that gave it. */
+  private final long[] entrances;
+
   /**
    * Prepares for routes from the sources if {@code forward}, and otherwise to them.
    *
@@ -53,7 +56,8 @@ final class OneToMany {
     numbers = inOrderOfCells(all);
     targets = Arrays.stream(numbers).mapToObj(all::get).toList();
     least = new long[targets.size()];
-    root = new TargetCell(tables, nodes.catalog().root(), -1, cells(targets), 0);
+    entrances = new long[targets.size()];
+    root = new TargetCell(tables, nodes.catalog().root(), -1, targets, cells(targets), 0);
     int topLevel = Names.level(root.rows.cell);
     while (topLevel >= 0 && root.matrixBytes(topLevel) > matrixBytes) {
       topLevel--;
@@ -81,7 +85,7 @@ final class OneToMany {
     if (!source.isEmpty()) {
       try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
         Spread spread = Spread.of(tables, source, forward, Times.NEVER, room, climbing);
-        visit(root, SettledCell.root(root.rows, spread, forward, settling), source.cell(), found);
+        visit(root, SettledCell.root(root.rows, root.passed, spread, forward, settling), source.cell(), found);
       }
     }
     var row = ManyToMany.Row.unreached(size, lengths);
@@ -103,7 +107,7 @@ final class OneToMany {
       if (isOutside && below.hasMatrix()) {
         multiply(below, settled, out);
       } else if (!isOutside || isReached(below, settled)) {
-        visit(below, settled.enter(below.child, below.rows), sourceCell, out);
+        visit(below, settled.enter(below.child, below.rows, below.passed), sourceCell, out);
       }
     }
   }
@@ -138,7 +142,9 @@ final class OneToMany {
     Arrays.fill(least, 0, cell.size(), Times.NEVER);
     for (int position = 0; position < cell.matrix.length; position++) {
       long cost = parent.costs[parent.onBoundary(cell.child, position)];
-      if (cost < Times.NEVER) {
+      if (cost < Times.NEVER && out.metres.length > 0) {
+        lower(least, entrances, position, cost, cell.matrix[position]);
+      } else if (cost < Times.NEVER) {
         lower(least, cost, cell.matrix[position]);
       }
     }
@@ -155,32 +161,31 @@ final class OneToMany {
     }
   }
 
-  /** Best routes enter a cell by few of its vertices, and only those are measured. */
-  private void measure(TargetCell cell, SettledCell parent, Results out) {
-    long[] entrances = new long[cell.size()];
-    for (int position = 0; position < cell.matrix.length; position++) {
-      long cost = parent.costs[parent.onBoundary(cell.child, position)];
-      noteEntrance(entrances, position, cost, cell.matrix[position], least);
-    }
-    var rows = new double[cell.matrix.length][];
-    for (int j = 0, at = cell.first - out.first; j < entrances.length; j++, at++) {
-      if (out.costs[at] < Times.NEVER) {
-        int position = (int) entrances[j];
-        if (rows[position] == null) {
-          rows[position] = lengthsFrom(cell, position);
-        }
-        out.metres[at] =
-            parent.metres(parent.onBoundary(cell.child, position), measuring) + rows[position][j];
-      }
+  /** The same, and it notes the position where that is no worse, without a branch. */
+  private static void lower(long[] least, long[] entrances, long position, long cost, long[] row) {
+    for (int j = 0; j < row.length; j++) {
+      long sum = cost + row[j];
+      long isWorse = (least[j] - sum) >> (Long.SIZE - 1);
+      entrances[j] = position ^ ((position ^ entrances[j]) & isWorse);
+      least[j] = Math.min(least[j], sum);
     }
   }
 
-  /** Notes a position for each target to which it gives the least cost, without a branch. */
-  private static void noteEntrance(
-      long[] entrances, long position, long cost, long[] row, long[] least) {
-    for (int j = 0; j < row.length; j++) {
-      long isWorse = (least[j] - cost - row[j]) >> (Long.SIZE - 1);
-      entrances[j] = Math.max(entrances[j], position | isWorse);
+  /** Best routes enter a cell by few of its vertices, and only those are measured. */
+  private void measure(TargetCell cell, SettledCell parent, Results out) {
+    // To measure one of them works other products out.
+    long[] ownEntrances = Arrays.copyOf(entrances, cell.size());
+    var inside = new double[cell.matrix.length][];
+    var outside = new double[cell.matrix.length];
+    for (int j = 0, at = cell.first - out.first; j < cell.size(); j++, at++) {
+      if (out.costs[at] < Times.NEVER) {
+        int position = (int) ownEntrances[j];
+        if (inside[position] == null) {
+          inside[position] = lengthsFrom(cell, position);
+          outside[position] = parent.metres(parent.onBoundary(cell.child, position), measuring);
+        }
+        out.metres[at] = outside[position] + inside[position][j];
+      }
     }
   }
 
@@ -190,7 +195,7 @@ final class OneToMany {
       var inside = new Results(cell, true);
       visit(
           cell,
-          SettledCell.fromBoundary(cell.rows, position, forward, settling),
+          SettledCell.fromBoundary(cell.rows, cell.passed, position, forward, settling),
           Names.NO_CELL,
           inside);
       known = inside.metres;

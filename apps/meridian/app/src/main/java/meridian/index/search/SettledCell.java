@@ -47,23 +47,33 @@ public final class SettledCell {
   }
 
   static SettledCell root(CellRows rows, Upward upward, boolean forward, Scratch scratch) {
-    return new SettledCell(rows, forward, scratch, upward, null, -1).settle();
+    return root(rows, null, upward, forward, scratch);
+  }
+
+  /** As {@link #settle} says, it can leave out the vertices that are not wanted. */
+  static SettledCell root(
+      CellRows rows, int @Nullable [] wanted, Upward upward, boolean forward, Scratch scratch) {
+    return new SettledCell(rows, forward, scratch, upward, null, -1).settle(wanted);
   }
 
   /** For the routes that join one vertex of a closed cell's boundary to its subtree, within it. */
-  static SettledCell fromBoundary(CellRows rows, int position, boolean forward, Scratch scratch) {
+  static SettledCell fromBoundary(CellRows rows, int[] wanted, int position, boolean forward, Scratch scratch) {
     var cell = new SettledCell(rows, forward, scratch, null, null, -1);
     cell.costs[rows.own + position] = 0;
-    return cell.settle();
+    return cell.settle(wanted);
   }
 
   /** Settles one of its children, given that one's rows. */
   SettledCell enter(int which, CellRows below) {
+    return enter(which, below, null);
+  }
+
+  SettledCell enter(int which, CellRows below, int @Nullable [] wanted) {
     var cell = new SettledCell(below, forward, scratch, upward, this, which);
     for (int vertex = below.own; vertex < below.size && !below.open; vertex++) {
       cell.costs[vertex] = costs[onBoundary(which, vertex - below.own)];
     }
-    return cell.settle();
+    return cell.settle(wanted);
   }
 
   /** The vertex that stands at a position of a child's boundary. */
@@ -71,8 +81,13 @@ public final class SettledCell {
     return rows.childVertices[rows.childStart[which] + position];
   }
 
-  /** The rows of a group share their heads, whose costs are lined up once as those rows are. */
-  private SettledCell settle() {
+  /**
+   * The rows of a group share their heads, whose costs are lined up once as those rows are.
+   *
+   * @param wanted the cell's own vertices that get their costs, descending, with every one that
+   *     their arcs lead to; null for all
+   */
+  private SettledCell settle(int @Nullable [] wanted) {
     if (rows.open) {
       return this;
     }
@@ -80,7 +95,8 @@ public final class SettledCell {
     long[] wide = rows.times(!forward).wide();
     int end = rows.size;
     long[] lined = scratch.row(end);
-    for (int vertex = rows.own - 1; vertex >= 0; vertex--) {
+    for (int i = 0, all = wanted == null ? rows.own : wanted.length; i < all; i++) {
+      int vertex = wanted == null ? rows.own - 1 - i : wanted[i];
       int first = rows.start[vertex];
       int count = rows.start[vertex + 1] - first;
       boolean joined = vertex + 1 < rows.own && rows.joined[vertex + 1];

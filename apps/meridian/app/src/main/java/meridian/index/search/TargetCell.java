@@ -1,5 +1,6 @@
 package meridian.index.search;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,14 +42,17 @@ final class TargetCell {
   final int end;
   final List<TargetCell> children = new ArrayList<>();
 
+  /** Its own vertices that a route down to one of its targets may pass, descending. */
+  final int[] passed;
+
   /** A row for each vertex of the boundary, with an entry for each target. */
   long[][] matrix = NO_MATRIX;
 
   private final double settlingWork;
   private final double climbingWork;
 
-  /** {@code cells} has each target's cell, ascending, and those from {@code first} on are left. */
-  TargetCell(Tables tables, long cell, int child, long[] cells, int first) {
+  /** The targets are in the order of their cells, and those from {@code first} on are left. */
+  TargetCell(Tables tables, long cell, int child, List<Terminal> targets, long[] cells, int first) {
     this.rows = tables.cell(cell);
     this.child = child;
     this.first = first;
@@ -64,20 +68,50 @@ final class TargetCell {
       next++;
     }
     end = next;
-    double ownWork = CELL_WORK + VERTEX_WORK * rows.size + rows.arcCount;
-    double settling = ownWork;
-    double climbing = CLIMBED_SHARE * ownWork * size();
+    double settling = CELL_WORK + rows.size;
+    double climbing =
+        CLIMBED_SHARE * (CELL_WORK + VERTEX_WORK * rows.size + rows.arcCount) * size();
     for (long below : wanted.toArray()) {
       if (tables.cellAtHand(below) == null) {
         tables.prefetchCells(wanted.toArray());
       }
       int from = children.isEmpty() ? first : children.getLast().end;
-      children.add(new TargetCell(tables, below, childAbove(below), cells, from));
+      children.add(new TargetCell(tables, below, childAbove(below), targets, cells, from));
       settling += Math.min(children.getLast().settlingWork, children.getLast().productWork());
       climbing += children.getLast().climbingWork;
     }
+    passed = rows.open ? new int[0] : verticesAbove(targets);
+    for (int vertex : passed) {
+      settling += VERTEX_WORK + rows.start[vertex + 1] - rows.start[vertex];
+    }
     settlingWork = settling;
     climbingWork = climbing;
+  }
+
+  private int[] verticesAbove(List<Terminal> targets) {
+    boolean[] isPassed = new boolean[rows.size];
+    for (TargetCell below : children) {
+      for (int i = rows.childStart[below.child]; i < rows.childStart[below.child + 1]; i++) {
+        isPassed[rows.childVertices[i]] = true;
+      }
+    }
+    for (int target = firstOwn; target < end; target++) {
+      for (int vertex : targets.get(target).locals(rows)) {
+        isPassed[vertex] = true;
+      }
+    }
+    var found = new IntArrayList(rows.own);
+    for (int vertex = 0; vertex < rows.own; vertex++) {
+      if (isPassed[vertex]) {
+        found.add(vertex);
+        int count = rows.start[vertex + 1] - rows.start[vertex];
+        boolean sharesHeads = vertex > 0 && rows.joined[vertex] && isPassed[vertex - 1];
+        for (int j = 0; j < count && !sharesHeads; j++) {
+          isPassed[rows.heads[rows.headAt[vertex] + j]] = true;
+        }
+      }
+    }
+    return found.reverse().toArray();
   }
 
   private int childAbove(long cell) {

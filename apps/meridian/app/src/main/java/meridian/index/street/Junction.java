@@ -46,6 +46,16 @@ public final class Junction {
     return count > 2 && neighbours().count() > 2;
   }
 
+  /** Whether it has no neighbours but these, as most nodes along a road do not. */
+  public boolean joinsOnly(long one, long other) {
+    for (int arm = 0; arm < count; arm++) {
+      if (neighbour(arm) != one && neighbour(arm) != other) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether it is a turning circle, a turning loop or a mini-roundabout. */
   public boolean isTurningCircle() {
     return count > 0 && is(0, Street.AT_TURNING_CIRCLE);

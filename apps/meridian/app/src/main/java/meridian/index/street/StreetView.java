@@ -137,7 +137,7 @@ public final class StreetView {
     return millis < 0
         ? Weight.NONE
         : new Weight(
-            millis, EdgeState.ofOpen(rows.shape, rows.weights, tail, head).hasLiveWeight());
+            millis, EdgeState.ofOpen(rows.shape, rows.weights, tail, head, slot).hasLiveWeight());
   }
 
   /**
