@@ -12,6 +12,7 @@ import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
 import blackboard.net.TimelineFile;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import java.time.Duration;
@@ -298,7 +299,8 @@ public final class Mirror implements AutoCloseable {
     Futures.pipe(
         open.client.onLoop(() -> {
           nextFresh.set(null);
-          return open.reads.fresh(space.timeoutMillis);
+          return open.reads.fresh(
+              space.timeoutMillis, open.client.level().has(FormatChange.FRESH_WITHOUT_A_RUN));
         }),
         mine);
     return mine;

@@ -76,6 +76,8 @@ public enum FormatChange {
   REPEAT_PATCHES(7),
   /** A wait whose time is up is told its goal, and a repeat may keep that. */
   KEPT_GOALS(7),
+  /** A mirror that asks for a fresh run accepts the last, if nothing waits for another. */
+  FRESH_WITHOUT_A_RUN(7),
 
   /** The map says which spaces may not be dropped. */
   PROTECTED_SPACES(7),

@@ -111,7 +111,12 @@ public final class Reads {
   }
 
   public CompletableFuture<Reply.Version> fresh(long timeoutMillis) {
-    return waits.fresh(timeoutMillis);
+    return waits.fresh(timeoutMillis, false);
+  }
+
+  /** The same, but with {@code mayBeTheLast} no run is made that would be empty. */
+  public CompletableFuture<Reply.Version> fresh(long timeoutMillis, boolean mayBeTheLast) {
+    return waits.fresh(timeoutMillis, mayBeTheLast);
   }
 
   public CompletableFuture<Waits.End> await(long waitMillis, long timeoutMillis) {

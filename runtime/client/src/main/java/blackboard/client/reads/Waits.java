@@ -29,9 +29,9 @@ public record Waits(Partitions partitions, Optional<KeptGoal> given) {
   /** What an await has found and, unless the space has finished, the goal for a repeat. */
   public record End(Reply.Progress progress, Optional<KeptGoal> goal) {}
 
-  CompletableFuture<Reply.Version> fresh(long timeoutMillis) {
+  CompletableFuture<Reply.Version> fresh(long timeoutMillis, boolean mayBeTheLast) {
     var result = new CompletableFuture<Reply.Version>();
-    freshUntil(partitions.millis() + timeoutMillis, given, "", result);
+    freshUntil(partitions.millis() + timeoutMillis, given, mayBeTheLast, "", result);
     return result;
   }
 
@@ -39,18 +39,19 @@ public record Waits(Partitions partitions, Optional<KeptGoal> given) {
   private void freshUntil(
       long endMillis,
       Optional<KeptGoal> goal,
+      boolean mayBeTheLast,
       String missing,
       CompletableFuture<Reply.Version> result) {
     long leftMillis = Math.max(1, endMillis - partitions.millis());
     long wait = leftMillis / 2;
     Futures.when(
         partitions.ask(
-            0, new Request.FreshVersion(wait, goal), Reply.class, wait, leftMillis - wait),
+            0, new Request.FreshVersion(wait, goal, mayBeTheLast), Reply.class, wait, leftMillis - wait),
         reply -> {
           if (!(reply instanceof Reply.NotReached(KeptGoal told, var _, String reason))) {
             result.complete((Reply.Version) reply);
           } else if (partitions.millis() < endMillis) {
-            freshUntil(endMillis, Optional.of(told), "no fresh snapshot yet: " + reason, result);
+            freshUntil(endMillis, Optional.of(told), false, "no fresh snapshot yet: " + reason, result);
           } else {
             result.completeExceptionally(unreached("no fresh snapshot yet: " + reason, told));
           }

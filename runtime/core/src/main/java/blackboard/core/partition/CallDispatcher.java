@@ -41,7 +41,7 @@ final class CallDispatcher {
       case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
       case Request.PollWatch poll -> calls.add(caller, poll, sizeBytes, poll.waitMillis());
       case Request.LatestVersion latest -> tracker.waitFor(caller, latest, loaded());
-      case Request.FreshVersion(long waitMillis, var goal) ->
+      case Request.FreshVersion(long waitMillis, var goal, boolean _) ->
           tracker.waitFor(caller, request, waitMillis, goal, loaded());
       case Request.Await(long waitMillis, var goal) ->
           tracker.waitFor(caller, request, waitMillis, goal, loaded());

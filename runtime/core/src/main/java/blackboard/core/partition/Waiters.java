@@ -57,6 +57,11 @@ final class Waiters {
     judged = null;
   }
 
+  /** For a new coordinator, which numbers its questions from the start again. */
+  void forgetAnswers() {
+    quietQuestion = Signal.NO_QUESTION;
+  }
+
   boolean isEndAwaited() {
     return endAwaited;
   }

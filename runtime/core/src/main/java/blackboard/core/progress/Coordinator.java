@@ -88,6 +88,11 @@ public final class Coordinator {
     return protocol.fresh(standing);
   }
 
+  /** The same, where the last version will do if nothing has changed since. */
+  public Goal freshOrUnchanged(CoordinatorState standing) {
+    return protocol.freshOrUnchanged(standing);
+  }
+
   /** Whether it will make this version or a later one readable without being asked again. */
   public boolean wants(long version) {
     return protocol.wants(version);
@@ -117,17 +122,18 @@ public final class Coordinator {
   public KnownProgress observe(CoordinatorState standing, List<Report> reports, Revision newest) {
     announcer.judge(standing, reports);
     Ending readable = announcer.readable(standing);
-    Phase phase = standing.first();
-    Report report = reports.getFirst();
-    boolean finished =
-        question != Signal.NO_QUESTION
-            && !phase.paused()
-            && phase.revision() >= Math.max(1, newest.number)
-            && report.isSettled()
-            && !report.rulePaused();
-    return finished
-        ? new KnownProgress(readable, question, report.parked())
+    Report whole = Report.sum(reports);
+    return question != Signal.NO_QUESTION && isAtRest(standing, whole, newest)
+        ? new KnownProgress(readable, question, whole.parked())
         : new KnownProgress(readable, Signal.NO_QUESTION, 0);
+  }
+
+  private boolean isAtRest(CoordinatorState standing, Report whole, Revision newest) {
+    Phase phase = standing.first();
+    return whole.current()
+        && !phase.paused()
+        && phase.revision() >= Math.max(1, newest.number)
+        && protocol.isAtRest(standing, whole, announcer.readable(standing));
   }
 
   /** No readable version from this one on is torn. */
@@ -150,7 +156,7 @@ public final class Coordinator {
     long asked = question;
     Report whole = Report.sum(reports);
     boolean asks = switching.wantsAnswers(standing, whole, newest, nowMillis) || endAwaited;
-    question = protocol.ask(standing, asks, whole.current());
+    question = protocol.ask(standing, asks, whole.current(), isAtRest(standing, whole, newest));
     boolean anew = question != asked && question != Signal.NO_QUESTION;
     CoordinatorState next =
         next(announcer.withoutTorn(standing), reports, asked, newest, nowMillis);

@@ -37,9 +37,14 @@ final class FreeRunning implements SpaceProtocol {
     return new Goal.Quiet(wantedQuestion);
   }
 
+  @Override
+  public boolean isAtRest(CoordinatorState standing, Report whole, Ending readable) {
+    return whole.isSettled() && !whole.rulePaused();
+  }
+
   /** One question at a time, or a stream of awaits would keep any from being answered. */
   @Override
-  public long ask(CoordinatorState standing, boolean endAwaited, boolean answered) {
+  public long ask(CoordinatorState standing, boolean endAwaited, boolean answered, boolean isAtRest) {
     if (endAwaited && wantedQuestion > lastQuestion && (answered || !asking)) {
       lastQuestion++;
     }

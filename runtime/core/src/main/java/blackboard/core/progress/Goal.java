@@ -10,11 +10,15 @@ public sealed interface Goal {
   /** That the space is quiet in the answers to this question or a later one. */
   record Quiet(long question) implements Goal {}
 
+  /** That this run can be read, or that nothing waits for it in the answers to this question. */
+  record Unchanged(long run, long question) implements Goal {}
+
   /** What its caller is told if it is not reached in time. */
   default KeptGoal kept() {
     return switch (this) {
       case Version(long version) -> new KeptGoal(false, version);
       case Quiet(long question) -> new KeptGoal(true, question);
+      case Unchanged(long run, long _) -> new KeptGoal(false, run);
     };
   }
 

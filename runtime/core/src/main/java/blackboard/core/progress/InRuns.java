@@ -22,6 +22,12 @@ final class InRuns implements SpaceProtocol {
   private final Spacing spacing;
   private final RunPace pace = new RunPace();
   private final Openings openings;
+  private final RollCall rollCall = new RollCall();
+
+  /** The first run that this coordinator has begun, or will, under the present revision. */
+  private long firstOwnRun = Long.MAX_VALUE;
+
+  private int revision = -1;
 
   /** The newest run that somebody waits for. It starts without regard to the pace. */
   private long wantedRun;
@@ -41,6 +47,28 @@ final class InRuns implements SpaceProtocol {
   public Goal fresh(CoordinatorState standing) {
     wantedRun = Math.max(wantedRun, standing.first().nextRun());
     return new Goal.Version(standing.first().nextRun());
+  }
+
+  @Override
+  public Goal freshOrUnchanged(CoordinatorState standing) {
+    return rollCall.wish(standing.first().nextRun(), openings.nextQuestion());
+  }
+
+  /** A run from before a failover or a deploy never counts, which spares asking what those did. */
+  @Override
+  public boolean isAtRest(CoordinatorState standing, Report whole, Ending readable) {
+    return isBetweenRuns(standing)
+        && standing.first().revision() == revision
+        && readable.version() == standing.first().closed()
+        && readable.version() >= firstOwnRun
+        && whole.isSettled()
+        && !whole.wantsRun()
+        && !whole.rulePaused();
+  }
+
+  private static boolean isBetweenRuns(CoordinatorState standing) {
+    return standing.phases().stream()
+        .allMatch(phase -> !phase.isAdmitted() && phase.closed() == standing.first().closed());
   }
 
   @Override
@@ -64,8 +92,31 @@ final class InRuns implements SpaceProtocol {
   }
 
   @Override
-  public long ask(CoordinatorState standing, boolean endAwaited, boolean answered) {
-    return openings.ask(standing, answered);
+  public long ask(
+      CoordinatorState standing, boolean endAwaited, boolean answered, boolean isAtRest) {
+    long run = standing.first().nextRun();
+    if (standing.first().revision() != revision) {
+      revision = standing.first().revision();
+      firstOwnRun = run;
+    }
+    if (isAtRest) {
+      rollCall.rested(rollCall.question());
+    }
+    long question = openings.ask(standing, answered);
+    if (answered || openings.isAsking()) {
+      rollCall.end();
+    }
+    if (openings.isAsking()) {
+      return question;
+    }
+    if (answered && rollCall.awaits(run) && wantedRun < run && isBetweenRuns(standing)) {
+      if (isAtRest) {
+        rollCall.begin(openings.takeQuestion());
+      } else {
+        wantedRun = run;
+      }
+    }
+    return rollCall.question();
   }
 
   @Override
@@ -81,7 +132,7 @@ final class InRuns implements SpaceProtocol {
   @Override
   public CoordinatorState next(CoordinatorState standing, List<Report> reports, long nowMillis) {
     dueMillis = Long.MAX_VALUE;
-    if (standing.first().paused() || openings.isAsking()) {
+    if (standing.first().paused() || openings.isAsking() || rollCall.question() != Signal.NO_QUESTION) {
       return standing;
     }
     if (standing.first().joint()) {
@@ -108,6 +159,9 @@ final class InRuns implements SpaceProtocol {
     boolean ready =
         next.tiers() > 1 ? reports.getFirst().isSettledWithinTier() : reports.getFirst().current();
     boolean isWanted = isWanted(standing, reports);
+    if (isWanted && rollCall.awaits(first.nextRun())) {
+      wantedRun = Math.max(wantedRun, first.nextRun());
+    }
     boolean mayCut = ready && !next.first().isAdmitted() && isWanted;
     if (ready && !next.first().isAdmitted() && next.first().closed() == next.last().closed()) {
       pace.betweenRuns(isWanted);

@@ -12,6 +12,8 @@ public record KnownProgress(Ending readable, long quietQuestion, long parkedWhen
     return switch (goal) {
       case Goal.Version(long version) -> readable.version() >= Math.max(0, version);
       case Goal.Quiet(long question) -> quietQuestion >= question;
+      case Goal.Unchanged(long run, long question) ->
+          readable.version() >= run || quietQuestion >= question;
     };
   }
 

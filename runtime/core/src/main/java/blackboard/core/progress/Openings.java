@@ -80,6 +80,16 @@ final class Openings {
     return !phases.isEmpty();
   }
 
+  /** The number of the next question, whoever asks it. */
+  long nextQuestion() {
+    return lastQuestion + 1;
+  }
+
+  /** Takes that number for another purpose. */
+  long takeQuestion() {
+    return ++lastQuestion;
+  }
+
   boolean isAsking() {
     return asking;
   }

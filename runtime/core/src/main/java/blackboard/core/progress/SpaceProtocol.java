@@ -14,14 +14,27 @@ sealed interface SpaceProtocol permits FreeRunning, InRuns {
    */
   Goal fresh(CoordinatorState standing);
 
+  /** The same, where the last version will do if nothing has changed since. */
+  default Goal freshOrUnchanged(CoordinatorState standing) {
+    return fresh(standing);
+  }
+
+  /** Whether nothing is left to do, by these reports. */
+  boolean isAtRest(CoordinatorState standing, Report whole, Ending readable);
+
   /** Whether {@link #fresh} has asked for this version or a later one. */
   boolean wants(long version);
 
   /** Asks for the end of the work that was acknowledged so far. */
   Goal end(CoordinatorState standing);
 
-  /** The question to put to the partitions now, or {@link Signal#NO_QUESTION}. */
-  long ask(CoordinatorState standing, boolean endAwaited, boolean answered);
+  /**
+   * The question to put to the partitions now, or {@link Signal#NO_QUESTION}.
+   *
+   * @param answered whether all the reports are current, and answer any question that is open
+   * @param isAtRest whether they show the space at rest, under a program that stays
+   */
+  long ask(CoordinatorState standing, boolean endAwaited, boolean answered, boolean isAtRest);
 
   /** The next step, under a program that stays. A tier moves only on a current report. */
   CoordinatorState next(CoordinatorState standing, List<Report> reports, long nowMillis);

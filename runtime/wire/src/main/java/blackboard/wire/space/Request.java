@@ -384,10 +384,14 @@ public sealed interface Request {
    * To partition 0's leader: a readable version that covers every write acknowledged before this
    * call, or before the one that was told the goal. Gets {@link Reply.Version} or {@link
    * Reply.NotReached}.
+   *
+   * @param mayBeTheLast whether the last run will do, if nothing waits for another
    */
-  record FreshVersion(long waitMillis, @Since(7) Optional<KeptGoal> goal) implements Request {
+  record FreshVersion(
+      long waitMillis, @Since(7) Optional<KeptGoal> goal, @Since(7) boolean mayBeTheLast)
+      implements Request {
     public FreshVersion(long waitMillis) {
-      this(waitMillis, Optional.empty());
+      this(waitMillis, Optional.empty(), false);
     }
   }
 
