@@ -26,17 +26,19 @@ record Lookout(StreetView streets) {
         Road in = (turns.isEmpty() ? out : turns.getLast().out()).behind();
         boolean isJunction = !turns.isEmpty() && first.atNode();
         turns.add(new Turn(first.from(), in, out, isJunction ? others(in, first, out) : List.of()));
-        goOn(turns, pieces.subList(turns.size(), i + 1));
+        goOn(turns, pieces, i + 1);
       }
     }
-    goOn(turns, pieces.subList(turns.size(), pieces.size()));
+    goOn(turns, pieces, pieces.size());
     return turns;
   }
 
   /** Of several pieces that start at one spot, only the first has anything to see. */
-  private static void goOn(List<Turn> turns, List<Piece> pieces) {
-    Road road = turns.getLast().out();
-    for (Piece piece : pieces) turns.add(new Turn(piece.from(), road.behind(), road, List.of()));
+  private static void goOn(List<Turn> turns, List<Piece> pieces, int end) {
+    while (turns.size() < end) {
+      Road road = turns.getLast().out();
+      turns.add(new Turn(pieces.get(turns.size()).from(), road.behind(), road, List.of()));
+    }
   }
 
   /** The shortest part of a longer segment still has that one's bearing. */

@@ -96,9 +96,10 @@ public record Maneuver(Type type, Side side) {
     Street before = turn.in().street();
     Street after = turn.out().street();
     boolean ahead = isAhead(turn.out(), turn);
-    List<Road> rivals = new ArrayList<>(turn.others());
-    rivals.removeIf(
-        road -> !road.allowed() || (isDriveway(road.street(), before) && !isLane(after)));
+    List<Road> rivals = new ArrayList<>(turn.others().size());
+    for (Road road : turn.others()) {
+      if (road.allowed() && (!isDriveway(road.street(), before) || isLane(after))) rivals.add(road);
+    }
     if (ahead && before.is(Street.LINK) && isHighway(after) && !after.is(Street.LINK)) {
       Optional<Road> joined =
           turn.others().stream().filter(Road::feeds).max(turn.straightestFirst());

@@ -61,8 +61,10 @@ public record Step(
     return new CloseSteps(lookout).merged(steps);
   }
 
-  double metres() {
-    return pieces.stream().mapToDouble(Piece::metres).sum();
+  public double metres() {
+    double metres = 0;
+    for (Piece piece : pieces.toArray(Piece[]::new)) metres += piece.metres();
+    return metres;
   }
 
   /** The same manoeuvre, where that of the next step goes untold. */

@@ -11,6 +11,7 @@ import meridian.index.region.Territory;
 import meridian.index.search.Ascent;
 import meridian.index.search.KeptClimbs;
 import meridian.index.search.KeptLengths;
+import meridian.index.search.KeptPaths;
 import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
@@ -39,6 +40,11 @@ public interface Tables {
 
   /** May be shared for as long as the rows stay the same. */
   KeptClimbs climbs();
+
+  /** Likewise, or null if none are kept. */
+  default @Nullable KeptPaths paths() {
+    return null;
+  }
 
   /** Tables that share their {@link #lengths} between runs must tell those apart by this. */
   default long run() {
@@ -211,6 +217,11 @@ public interface Tables {
     @Override
     public KeptClimbs climbs() {
       return view.shared(KeptClimbs.class, KeptClimbs::new);
+    }
+
+    @Override
+    public KeptPaths paths() {
+      return view.shared(KeptPaths.class, KeptPaths::new);
     }
 
     @Override

@@ -33,7 +33,9 @@ enum Geometry {
   static List<Located> lineOf(List<Piece> pieces) {
     List<Located> line = new ArrayList<>(pieces.size() + 1);
     line.add(pieces.getFirst().from());
-    pieces.forEach(piece -> line.add(piece.to()));
+    for (Piece piece : pieces.toArray(Piece[]::new)) {
+      line.add(piece.to());
+    }
     return line;
   }
 

@@ -111,10 +111,11 @@ public final class RouteQuery implements Query {
 
   private Response answer(Outline outline, List<Snap> points, long run) {
     var reply = new Reply(run);
+    var totals = new Totals(outline.metres(), outline.millis());
     reply.name("routes").open('[').open('{');
-    StepWriter.writeTotals(reply, outline.metres(), outline.millis());
+    totals.write(reply);
     reply.name("weight_name").word("duration").name("legs").open('[').open('{');
-    StepWriter.writeTotals(reply, outline.metres(), outline.millis());
+    totals.write(reply);
     reply.name("summary").word("").name("steps").open('[').close(']');
     reply.close('}').close(']').close('}').close(']');
     return finish(
@@ -249,8 +250,9 @@ public final class RouteQuery implements Query {
   }
 
   private void writeRoute(Reply reply, List<Leg> legs, StreetView streets) {
-    List<Piece> all = legs.stream().flatMap(leg -> leg.pieces.stream()).toList();
-    StepWriter.writeTotals(reply, all);
+    List<Piece> all = new ArrayList<>();
+    legs.forEach(leg -> all.addAll(leg.pieces));
+    Totals.of(all).write(reply);
     reply.name("weight_name").word("duration");
     if (overview.equals("simplified") || overview.equals("full")) {
       var line = Geometry.lineOf(all);
@@ -260,7 +262,7 @@ public final class RouteQuery implements Query {
   }
 
   private void writeLeg(Reply reply, Leg leg, StreetView streets) {
-    StepWriter.writeTotals(reply, leg.pieces);
+    Totals.of(leg.pieces).write(reply);
     if (overview.equals("by_legs")) {
       geometry.write(reply, Geometry.lineOf(leg.pieces));
     }

@@ -1,14 +1,12 @@
 package meridian.osrm;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 import meridian.directions.Maneuver;
-import meridian.directions.Piece;
 import meridian.directions.Step;
 import meridian.directions.Turn;
 import meridian.graph.Street;
@@ -19,9 +17,6 @@ final class StepWriter {
   /** A place nearer to the road than this is on neither side of it. */
   private static final double BESIDE_METRES = 5;
 
-  private static final Comparator<Turn.Road> CLOCKWISE =
-      Comparator.comparingInt(Turn.Road::bearing);
-
   private final Reply reply;
   private final Geometry geometry;
   private final RouteQuery.Leg leg;
@@ -30,28 +25,6 @@ final class StepWriter {
     this.reply = reply;
     this.geometry = geometry;
     this.leg = leg;
-  }
-
-  /** Writes the fields that a route, a leg and a step have alike. */
-  static void writeTotals(Reply reply, List<Piece> pieces) {
-    long millis = 0;
-    for (Piece piece : pieces) {
-      millis += piece.millis();
-    }
-    writeTotals(reply, metres(pieces), millis);
-  }
-
-  static void writeTotals(Reply reply, double metres, long millis) {
-    reply.name("distance").tenths(metres);
-    reply.name("duration").seconds(millis).name("weight").seconds(millis);
-  }
-
-  private static double metres(List<Piece> pieces) {
-    double metres = 0;
-    for (Piece piece : pieces) {
-      metres += piece.metres();
-    }
-    return metres;
   }
 
   void write(List<Step> steps) {
@@ -70,25 +43,25 @@ final class StepWriter {
       Street street = step.street();
       if (street.isNamed()) {
         String road = street.name().isEmpty() ? street.ref() : street.name();
-        metresByRoad.merge(road, metres(step.pieces()), Double::sum);
+        metresByRoad.merge(road, step.metres(), Double::sum);
       }
     }
-    List<String> longest =
-        metresByRoad.entrySet().stream()
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .limit(2)
-            .map(Map.Entry::getKey)
-            .toList();
-    return metresByRoad.keySet().stream()
-        .filter(longest::contains)
-        .collect(Collectors.joining(", "));
+    List<Map.Entry<String, Double>> roads = new ArrayList<>(metresByRoad.entrySet());
+    var longest = new ArrayList<String>(2);
+    while (longest.size() < 2 && !roads.isEmpty()) {
+      var road = Collections.max(roads, Map.Entry.comparingByValue());
+      roads.remove(road);
+      longest.add(road.getKey());
+    }
+    metresByRoad.keySet().retainAll(longest);
+    return String.join(", ", metresByRoad.keySet());
   }
 
   private void writeStep(Step step) {
     Turn turn = step.turns().getFirst();
     Located at = turn.at();
     boolean departs = step.maneuver().type() == Maneuver.Type.DEPART;
-    writeTotals(reply, step.pieces());
+    Totals.of(step.pieces()).write(reply);
     geometry.write(
         reply, step.pieces().isEmpty() ? List.of(at, at) : Geometry.lineOf(step.pieces()));
     writeStreet(step.street(), turn.out().street());
@@ -102,11 +75,12 @@ final class StepWriter {
       reply.name("exit").number(step.exit());
     }
     reply.close('}').name("intersections").open('[');
-    for (int i = 0; i < step.turns().size(); i++) {
+    Turn[] turns = step.turns().toArray(Turn[]::new);
+    for (int i = 0; i < turns.length; i++) {
       if (i == 0 && departs) {
         writeEnd(at, "out", turn.out().bearing(), turn.out().street());
-      } else if (i == 0 || !step.turns().get(i).others().isEmpty()) {
-        writeIntersection(step.turns().get(i));
+      } else if (i == 0 || !turns[i].others().isEmpty()) {
+        writeIntersection(turns[i]);
       }
     }
     reply.close(']');
@@ -114,7 +88,7 @@ final class StepWriter {
 
   private void writeArrival(Turn.Road road) {
     Located at = leg.pieces().getLast().to();
-    writeTotals(reply, List.of());
+    Totals.NOTHING.write(reply);
     geometry.write(reply, List.of(at, at));
     writeStreet(road.street(), road.street());
     beginManeuver("arrive", at, road.bearing(), 0);
@@ -151,22 +125,44 @@ final class StepWriter {
 
   private void writeIntersection(Turn turn) {
     // A car that turns round leaves by the road that it came on.
-    Turn.Road in = turn.in().bearing() == turn.out().bearing() ? turn.out() : turn.in();
-    List<Turn.Road> roads = new ArrayList<>(turn.others().size() + 2);
-    roads.addAll(turn.others());
-    roads.add(turn.out());
-    if (!in.equals(turn.out())) {
-      roads.add(in);
-    }
-    roads.sort(CLOCKWISE);
+    int out = turn.others().size();
+    int in = turn.in().bearing() == turn.out().bearing() ? out : out + 1;
+    Turn.Road[] roads = turn.others().toArray(new Turn.Road[out + 2]);
+    roads[out] = turn.out();
+    roads[out + 1] = turn.in();
+    int[] clockwise = byBearing(roads, in + 1);
     reply.open('{');
     reply.location(turn.at());
-    reply.array("bearings", roads, road -> reply.number(road.bearing()));
-    reply.array("entry", roads, road -> reply.flag(road.allowed()));
-    reply.name("in").number(roads.indexOf(in));
-    reply.name("out").number(roads.indexOf(turn.out()));
+    reply.name("bearings").open('[');
+    for (int road : clockwise) {
+      reply.number(roads[road].bearing());
+    }
+    reply.close(']').name("entry").open('[');
+    for (int road : clockwise) {
+      reply.flag(roads[road].allowed());
+    }
+    reply.close(']');
+    reply.name("in").number(rank(roads, in + 1, in)).name("out").number(rank(roads, in + 1, out));
     writeClasses(turn.out().street());
     reply.close('}');
+  }
+
+  /** The numbers of the first few roads, clockwise from north. */
+  private static int[] byBearing(Turn.Road[] roads, int count) {
+    int[] order = new int[count];
+    for (int road = 0; road < count; road++) {
+      order[rank(roads, count, road)] = road;
+    }
+    return order;
+  }
+
+  private static int rank(Turn.Road[] roads, int count, int road) {
+    int rank = 0;
+    for (int other = 0; other < count; other++) {
+      int order = roads[other].bearing() - roads[road].bearing();
+      rank += order < 0 || (order == 0 && other < road) ? 1 : 0;
+    }
+    return rank;
   }
 
   private void writeClasses(Street street) {

@@ -29,8 +29,14 @@ final class Measuring extends Expansion {
   /** A cell that the innermost arc has listed already. */
   private long lastCell = Names.NO_CELL;
 
-  Measuring(Tables tables) {
+  /** A table asks for the same arcs of a leaf again and again, but a route only once. */
+  private final boolean keepsLeaves;
+
+  private boolean keepsNext;
+
+  Measuring(Tables tables, boolean keepsLeaves) {
     super(tables);
+    this.keepsLeaves = keepsLeaves;
     kept = tables.lengths();
     homes = new Homes(tables);
   }
@@ -47,13 +53,16 @@ final class Measuring extends Expansion {
   double metres(CellRows cell, int from, int to, long time) {
     metres = 0;
     cells.elementsCount = 0;
+    keepsNext = keepsLeaves;
     expand(cell.shape, cell.weights, from, to, time);
     return metres;
   }
 
   @Override
   void expand(Shape shape, Weights weights, int from, int to, long time) {
-    if (Names.level(shape.cell()) == 0) {
+    boolean isKept = Names.level(shape.cell()) > 0 || keepsNext;
+    keepsNext = false;
+    if (!isKept) {
       super.expand(shape, weights, from, to, time);
       return;
     }

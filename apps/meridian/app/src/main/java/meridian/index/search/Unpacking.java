@@ -111,10 +111,14 @@ public final class Unpacking extends Expansion {
     if (hops.isEmpty() || hops.getFirst().from() >= 0) {
       vertices.add(start);
     }
+    KeptPaths kept = far == null ? tables.paths() : null;
+    boolean keeps = kept != null && kept.hasBegun();
     for (Hop hop : hops) {
       Shape shape = hop.shape();
-      if (hop.from() >= 0) {
-        expand(shape, tables.cell(shape.cell()).weights, hop.from(), hop.to(), hop.time());
+      if (kept != null && keeps && Names.level(shape.cell()) > 0) {
+        expand(hop, kept);
+      } else if (hop.from() >= 0) {
+        expand(hop);
       } else {
         long cell = shape.children().cells()[~hop.from()];
         var approach = new Errand.Approach(start, cell, shape.positionIn(~hop.from(), hop.to()));
@@ -122,6 +126,29 @@ public final class Unpacking extends Expansion {
             new Gap(0, List.of(Objects.requireNonNull(far).send(Names.home(start), approach))));
       }
     }
+  }
+
+  private void expand(Hop hop) {
+    expand(hop.shape(), tables.cell(hop.shape().cell()).weights, hop.from(), hop.to(), hop.time());
+  }
+
+  private void expand(Hop hop, KeptPaths kept) {
+    var key = new KeptPaths.Key(hop.shape().cell(), hop.from(), hop.to(), hop.time());
+    KeptPaths.Path known = kept.find(key);
+    if (known != null) {
+      vertices.add(known.vertices());
+      hasFreeEdge |= known.hasFreeEdge();
+      return;
+    }
+    int first = vertices.size();
+    boolean hadFreeEdge = hasFreeEdge;
+    hasFreeEdge = false;
+    expand(hop);
+    if (kept.hasRoom()) {
+      long[] path = Arrays.copyOfRange(vertices.buffer, first, vertices.size());
+      kept.keep(key, new KeptPaths.Path(path, hasFreeEdge));
+    }
+    hasFreeEdge |= hadFreeEdge;
   }
 
   @Override
