@@ -29,14 +29,8 @@ final class Measuring extends Expansion {
   /** A cell that the innermost arc has listed already. */
   private long lastCell = Names.NO_CELL;
 
-  /** A table asks for the same arcs of a leaf again and again, but a route only once. */
-  private final boolean keepsLeaves;
-
-  private boolean keepsNext;
-
-  Measuring(Tables tables, boolean keepsLeaves) {
+  Measuring(Tables tables) {
     super(tables);
-    this.keepsLeaves = keepsLeaves;
     kept = tables.lengths();
     homes = new Homes(tables);
   }
@@ -53,16 +47,13 @@ final class Measuring extends Expansion {
   double metres(CellRows cell, int from, int to, long time) {
     metres = 0;
     cells.elementsCount = 0;
-    keepsNext = keepsLeaves;
     expand(cell.shape, cell.weights, from, to, time);
     return metres;
   }
 
   @Override
   void expand(Shape shape, Weights weights, int from, int to, long time) {
-    boolean isKept = Names.level(shape.cell()) > 0 || keepsNext;
-    keepsNext = false;
-    if (!isKept) {
+    if (Names.level(shape.cell()) == 0) {
       super.expand(shape, weights, from, to, time);
       return;
     }

@@ -52,7 +52,7 @@ final class OneToMany {
       Nodes nodes, boolean forward, List<Terminal> sources, List<Terminal> all, long matrixBytes) {
     this.tables = nodes.tables();
     this.forward = forward;
-    measuring = new Measuring(tables, true);
+    measuring = new Measuring(tables);
     numbers = inOrderOfCells(all);
     targets = Arrays.stream(numbers).mapToObj(all::get).toList();
     least = new long[targets.size()];

@@ -300,6 +300,6 @@ public final class Search {
         ? new Unpacking(tables, far).route(best, start, all)
         : new Route(best)
             .withMetres(
-                from.metresAt(start) + new Measuring(tables, false).metres(all) + to.metresAt(end));
+                from.metresAt(start) + new Measuring(tables).metres(all) + to.metresAt(end));
   }
 }
