@@ -204,6 +204,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Following only some partitions](following-some-partitions.md)
 - [What a lookup still costs](what-a-lookup-still-costs.md)
 - [The cost of directions](the-cost-of-directions.md)
+- [Fresh without a run](fresh-without-a-run.md)
 - [Slow and new services](slow-and-new-services.md)
 - [A task that knows it is late](a-task-that-knows-it-is-late.md)
 - [Vertices that do not exist](phantom-vertices.md)
