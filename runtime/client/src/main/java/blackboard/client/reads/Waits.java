@@ -46,12 +46,17 @@ public record Waits(Partitions partitions, Optional<KeptGoal> given) {
     long wait = leftMillis / 2;
     Futures.when(
         partitions.ask(
-            0, new Request.FreshVersion(wait, goal, mayBeTheLast), Reply.class, wait, leftMillis - wait),
+            0,
+            new Request.FreshVersion(wait, goal, mayBeTheLast),
+            Reply.class,
+            wait,
+            leftMillis - wait),
         reply -> {
           if (!(reply instanceof Reply.NotReached(KeptGoal told, var _, String reason))) {
             result.complete((Reply.Version) reply);
           } else if (partitions.millis() < endMillis) {
-            freshUntil(endMillis, Optional.of(told), false, "no fresh snapshot yet: " + reason, result);
+            freshUntil(
+                endMillis, Optional.of(told), false, "no fresh snapshot yet: " + reason, result);
           } else {
             result.completeExceptionally(unreached("no fresh snapshot yet: " + reason, told));
           }

@@ -44,7 +44,8 @@ final class FreeRunning implements SpaceProtocol {
 
   /** One question at a time, or a stream of awaits would keep any from being answered. */
   @Override
-  public long ask(CoordinatorState standing, boolean endAwaited, boolean answered, boolean isAtRest) {
+  public long ask(
+      CoordinatorState standing, boolean endAwaited, boolean answered, boolean isAtRest) {
     if (endAwaited && wantedQuestion > lastQuestion && (answered || !asking)) {
       lastQuestion++;
     }

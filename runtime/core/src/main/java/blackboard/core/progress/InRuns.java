@@ -132,7 +132,9 @@ final class InRuns implements SpaceProtocol {
   @Override
   public CoordinatorState next(CoordinatorState standing, List<Report> reports, long nowMillis) {
     dueMillis = Long.MAX_VALUE;
-    if (standing.first().paused() || openings.isAsking() || rollCall.question() != Signal.NO_QUESTION) {
+    if (standing.first().paused()
+        || openings.isAsking()
+        || rollCall.question() != Signal.NO_QUESTION) {
       return standing;
     }
     if (standing.first().joint()) {

@@ -85,7 +85,11 @@ final class OneToMany {
     if (!source.isEmpty()) {
       try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
         Spread spread = Spread.of(tables, source, forward, Times.NEVER, room, climbing);
-        visit(root, SettledCell.root(root.rows, root.passed, spread, forward, settling), source.cell(), found);
+        visit(
+            root,
+            SettledCell.root(root.rows, root.passed, spread, forward, settling),
+            source.cell(),
+            found);
       }
     }
     var row = ManyToMany.Row.unreached(size, lengths);

@@ -57,7 +57,8 @@ public final class SettledCell {
   }
 
   /** For the routes that join one vertex of a closed cell's boundary to its subtree, within it. */
-  static SettledCell fromBoundary(CellRows rows, int[] wanted, int position, boolean forward, Scratch scratch) {
+  static SettledCell fromBoundary(
+      CellRows rows, int[] wanted, int position, boolean forward, Scratch scratch) {
     var cell = new SettledCell(rows, forward, scratch, null, null, -1);
     cell.costs[rows.own + position] = 0;
     return cell.settle(wanted);
