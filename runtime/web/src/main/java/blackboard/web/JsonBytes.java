@@ -117,7 +117,8 @@ public final class JsonBytes {
     WORDS.set(bytes, size, word >>> (Byte.SIZE * zeros));
     size += Long.BYTES - zeros - places;
     if (places > 0) {
-      WORDS.set(bytes, size, (word >>> (Long.SIZE - Byte.SIZE * places)) << Byte.SIZE | '.');
+      long fraction = word >>> (Long.SIZE - Byte.SIZE * places);
+      WORDS.set(bytes, size, (fraction << Byte.SIZE) | '.');
       size += 1 + places;
     }
     return this;
@@ -129,11 +130,11 @@ public final class JsonBytes {
    */
   private static long digitsOf(long number) {
     long high = number / 10_000;
-    long fours = high | (number - high * 10_000) << 32;
-    long hundreds = (fours * 10_486 >>> 20) & 0x7F_0000_007FL;
-    long twos = hundreds | (fours - hundreds * 100) << 16;
-    long tens = (twos * 103 >>> 10) & 0xF_000F_000F_000FL;
-    return tens | (twos - tens * 10) << 8;
+    long fours = high | ((number - high * 10_000) << 32);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x7F_0000_007FL;
+    long twos = hundreds | ((fours - hundreds * 100) << 16);
+    long tens = ((twos * 103) >>> 10) & 0xF_000F_000F_000FL;
+    return tens | ((twos - tens * 10) << 8);
   }
 
   private void makeRoom(int more) {
