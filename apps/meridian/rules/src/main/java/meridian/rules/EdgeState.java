@@ -62,6 +62,11 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
   }
 
   /** An edge of a cell that routes may use. */
+  public static EdgeState ofOpen(Shape shape, Weights weights, long from, long to) {
+    return ofOpen(shape, weights, from, to, shape.slot(from, to));
+  }
+
+  /** The same, for a caller that has found its slot. */
   public static EdgeState ofOpen(Shape shape, Weights weights, long from, long to, int slot) {
     int loaded = shape.edges().loaded()[slot];
     return new EdgeState(
