@@ -21,25 +21,18 @@ import org.jspecify.annotations.Nullable;
  * Makes each run's {@link Live} from the last one and the reports that differ. One thread uses it.
  */
 public final class LiveBuilder {
-  private static final int REPORT_BYTES = 500;
-  private static final int CALL_BYTES = 200;
-
-  /** A report in force. One that does not fit the network has no placement. */
-  private record Held(long order, TripReport says, @Nullable Placement placement) {
-    long bytes() {
-      Run run = placement == null ? null : placement.run();
-      return REPORT_BYTES
-          + (long) CALL_BYTES * says.calls().size()
-          + (run == null || run.times() == run.timing() ? 0 : 4L * run.times().length);
-    }
-  }
+  private static final int REPORT_BYTES = 200;
+  private static final int DETOUR_BYTES = 1000;
 
   private record Edit(List<Placement> gone, List<Placement> come) {}
 
   private final Network network;
 
-  /** By feed and entity. */
-  private final Map<Integer, LongObjectHashMap<Held>> held = new HashMap<>();
+  /**
+   * By feed and entity, those that fit the network. What they said is not kept, since the collector
+   * would spend more on that than all else takes (journal/timetables.md).
+   */
+  private final Map<Integer, LongObjectHashMap<Placement>> held = new HashMap<>();
 
   private final IntObjectHashMap<Edit> edits = new IntObjectHashMap<>();
 
@@ -61,25 +54,15 @@ public final class LiveBuilder {
     return new LiveBuilder(network);
   }
 
-  /** One with the same reports, for other timetables. */
-  public LiveBuilder movedTo(Network other) {
-    var moved = new LiveBuilder(other);
-    held.forEach((feed, entities) -> {
-      for (var each : entities) moved.put(feed, each.key, each.value.order(), each.value.says());
-    });
-    return moved;
-  }
-
   /** Roughly the heap that the reports take. */
   public long bytes() {
     return bytes;
   }
 
   public void put(int feed, long entity, long order, TripReport says) {
-    var now = new Held(order, says, placed(says, order));
-    drop(entitiesOf(feed).put(entity, now));
-    bytes += now.bytes();
-    note(now.placement(), true);
+    Placement now = placed(says, order);
+    drop(now == null ? entitiesOf(feed).remove(entity) : entitiesOf(feed).put(entity, now));
+    note(now, true);
   }
 
   /** Does to its reports what the rules have done to theirs. */
@@ -103,7 +86,7 @@ public final class LiveBuilder {
       }
       case News.Expired(List<News.Ended> reports) -> {
         for (News.Ended ended : reports) {
-          Held now = entitiesOf(ended.feed()).get(ended.entity());
+          Placement now = entitiesOf(ended.feed()).get(ended.entity());
           if (now != null && now.order() == ended.order())
             drop(entitiesOf(ended.feed()).remove(ended.entity()));
         }
@@ -111,14 +94,22 @@ public final class LiveBuilder {
     }
   }
 
-  private LongObjectHashMap<Held> entitiesOf(int feed) {
+  private LongObjectHashMap<Placement> entitiesOf(int feed) {
     return held.computeIfAbsent(feed, _ -> new LongObjectHashMap<>());
   }
 
-  private void drop(@Nullable Held old) {
-    if (old == null) return;
-    bytes -= old.bytes();
-    note(old.placement(), false);
+  private void drop(@Nullable Placement old) {
+    note(old, false);
+  }
+
+  private static long bytesOf(Placement placement) {
+    Run run = placement.run();
+    if (run == null) return REPORT_BYTES;
+    long events = run.times().length;
+    return REPORT_BYTES
+        + (placement.detour() != null
+            ? DETOUR_BYTES + 16 * events
+            : run.times() == run.timing() ? events : 5 * events);
   }
 
   private @Nullable Placement placed(TripReport says, long order) {
@@ -134,6 +125,7 @@ public final class LiveBuilder {
   private void note(@Nullable Placement placement, boolean comes) {
     if (placement == null) return;
     count += comes ? 1 : -1;
+    bytes += comes ? bytesOf(placement) : -bytesOf(placement);
     if (placement.subject() instanceof Placement.Planned(int course, int _, int _)) {
       if (!edits.containsKey(course))
         edits.put(course, new Edit(new ArrayList<>(), new ArrayList<>()));

@@ -49,19 +49,11 @@ public final class Schedule {
 
   /** The same with some of its reports gone, and others come. */
   Schedule changed(List<Placement> gone, List<Placement> come) {
-    List<Placement> now = new ArrayList<>(reports.length + come.size());
-    now.addAll(Arrays.asList(reports));
-    now.addAll(come);
-    if (gone.size() <= FEW) {
-      // This reads none of the reports, which lie all over the heap.
-      for (Placement old : gone) now.removeIf(it -> it == old);
-    } else {
-      Set<Placement> leaving = Collections.newSetFromMap(new IdentityHashMap<>(gone.size()));
-      leaving.addAll(gone);
-      now.removeIf(leaving::contains);
-    }
+    Placement[] now = Arrays.copyOf(reports, reports.length + come.size());
+    for (int i = 0; i < come.size(); i++) now[reports.length + i] = come.get(i);
+    int count = gone.size() <= FEW ? removeFew(gone, now) : removeMany(gone, now);
     Schedule planned = plan == null ? this : plan;
-    if (now.isEmpty()) return planned;
+    if (count == 0) return planned;
     int first = earliest;
     int last = latest;
     for (Placement report : come) {
@@ -71,7 +63,29 @@ public final class Schedule {
         last = Math.max(last, run.end());
       }
     }
-    return new Schedule(course, now.toArray(Placement[]::new), planned, first, last);
+    return new Schedule(course, count == now.length ? now : Arrays.copyOf(now, count), planned, first, last);
+  }
+
+  /** Returns how many are left. It reads none of the reports, which lie all over the heap. */
+  @SuppressWarnings("ReferenceEquality")
+  private static int removeFew(List<Placement> gone, Placement[] all) {
+    int count = all.length;
+    for (Placement old : gone) {
+      int place = 0;
+      while (all[place] != old) place++;
+      all[place] = all[--count];
+    }
+    return count;
+  }
+
+  private static int removeMany(List<Placement> gone, Placement[] all) {
+    Set<Placement> leaving = Collections.newSetFromMap(new IdentityHashMap<>(gone.size()));
+    leaving.addAll(gone);
+    int count = 0;
+    for (Placement report : all) {
+      if (!leaving.contains(report)) all[count++] = report;
+    }
+    return count;
   }
 
   public Convoy[] on(int day) {
@@ -86,7 +100,7 @@ public final class Schedule {
   private Convoy[] workOut(int day) {
     Run[] planned = course.planned();
     @Nullable Placement[] newest = new Placement[planned.length];
-    List<Run> runs = new ArrayList<>();
+    List<Run> runs = new ArrayList<>(planned.length);
     boolean isReported = false;
     for (Placement report : reports) {
       if (report.day() != day) continue;

@@ -145,7 +145,8 @@ public final class TransitMirror implements AutoCloseable {
     }
     Map<Long, Timetable> byLineage = new LinkedHashMap<>();
     next.forEach((edition, timetable) -> byLineage.put(edition.lineage(), timetable));
-    builder = builder.movedTo(new Network(byLineage));
+    builder = new LiveBuilder(new Network(byLineage));
+    nextNews = -1;
     timetables = next;
     served = wanted;
   }
