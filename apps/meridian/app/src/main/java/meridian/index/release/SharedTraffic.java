@@ -84,10 +84,9 @@ public final class SharedTraffic {
 
     /** A null is an incident that is not listed. */
     public static boolean areAlike(@Nullable Closing one, @Nullable Closing other) {
-      return one == null || other == null
-          ? one == null && other == null
-          : one.ends.equals(other.ends)
-              && Math.abs(one.endMillis - other.endMillis) <= MOST_MILLIS_APART;
+      if (one == null || other == null) return one == null && other == null;
+      return one.ends.equals(other.ends)
+          && Math.abs(one.endMillis - other.endMillis) <= MOST_MILLIS_APART;
     }
   }
 
