@@ -24,7 +24,9 @@ public record Convoy(long dayStart, byte[] doors, Run[] runs) {
     var convoys = new Convoy[groups.size()];
     Arrays.setAll(
         convoys,
-        i -> new Convoy(dayStart, groups.get(i).getFirst().doors(), groups.get(i).toArray(Run[]::new)));
+        i ->
+            new Convoy(
+                dayStart, groups.get(i).getFirst().doors(), groups.get(i).toArray(Run[]::new)));
     return convoys;
   }
 

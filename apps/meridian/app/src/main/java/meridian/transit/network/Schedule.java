@@ -63,7 +63,8 @@ public final class Schedule {
         last = Math.max(last, run.end());
       }
     }
-    return new Schedule(course, count == now.length ? now : Arrays.copyOf(now, count), planned, first, last);
+    return new Schedule(
+        course, count == now.length ? now : Arrays.copyOf(now, count), planned, first, last);
   }
 
   /** Returns how many are left. It reads none of the reports, which lie all over the heap. */
