@@ -9,7 +9,8 @@ The latecomers come from a run of their own, beside a node that was cut off. The
 the killed takers, the jobs in order and with retries, and the old pages come from a run with
 cut_pairs, and the lone updates from another. The bookings, pause_briefly, fill_connections and
 failed_start come from five nodes without other clients.
-The journeys come from three nodes without other clients, of which one was killed.
+The journeys come from three nodes without other clients, of which one was killed, as does the
+continuous backup.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -102,6 +103,18 @@ def old_code_runs_after_new(record):
 @breaks("backup")
 def a_backup_holds_half_a_task(record):
     record["copy.receipts"][0]["tuples"].pop()
+
+
+@breaks("backup-instant")
+def an_instant_holds_a_later_transfer(record):
+    last = record["diary.restored"][-1]
+    last["at"] = last["covered"] = record["diary.transfer"][0]["end"]
+
+
+@breaks("backup-instant")
+def an_instant_is_older_than_it_says(record):
+    earliest = min(record["diary.restored"], key=lambda copy: copy["at"])
+    earliest["at"] = earliest["covered"] = record["diary.restored"][-1]["at"]
 
 
 @breaks("finish")
