@@ -76,7 +76,7 @@ def s3_server(folder: Path, port: int) -> Iterator[Process]:
 class Cluster:
     def __init__(self, folder: Path, nodes: int) -> None:
         self.folder = folder
-        self.run("cluster", "up", "--nodes", nodes)
+        self.run("cluster", "up", "--nodes", nodes, "--port", 0)
         self.nodes = json.loads(self.run("cluster", "status", "--json"))["nodes"]
 
     def command(self, *words: Any) -> list[str]:

@@ -87,6 +87,17 @@ final class Archive {
     return read(STEPS, nameOf(number), POINTS);
   }
 
+  Optional<Point> stepIfAny(long number) throws IOException {
+    Optional<byte[]> file = target.read(STEPS, nameOf(number));
+    return file.isEmpty() ? Optional.empty() : Optional.of(decode(STEPS, nameOf(number), file.get(), POINTS));
+  }
+
+  void requireToFollow(Point step, Point before) throws DamageException {
+    if (!step.isOfSameSpace(before) || step.since().orElse(before.id()) != before.id()) {
+      throw new DamageException(pathOfStep(step.number()) + " belongs to another backup");
+    }
+  }
+
   Point base(Base base) throws IOException {
     return read(BASES, base.name(), POINTS);
   }
@@ -144,8 +155,11 @@ final class Archive {
   }
 
   private <T> T read(String folder, String name, Codec<T> codec) throws IOException {
-    Optional<byte[]> found = target.read(folder, name);
-    byte[] file = found.orElseThrow(() -> new DamageException(path(folder, name) + " is missing"));
+    byte[] file = target.read(folder, name).orElseThrow(() -> new DamageException(path(folder, name) + " is missing"));
+    return decode(folder, name, file, codec);
+  }
+
+  private <T> T decode(String folder, String name, byte[] file, Codec<T> codec) throws IOException {
     int start = MARK.length + Integer.BYTES;
     int end = file.length - Integer.BYTES;
     if (end < start || ByteBuffer.wrap(file).getInt(end) != checksum(folder, name, file)) {

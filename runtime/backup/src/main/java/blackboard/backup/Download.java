@@ -95,7 +95,7 @@ final class Download {
       // Times rise by whole milliseconds, so no step can follow one that is so near the limit.
       while (steps.hasNext() && !reached().point.instant().plusMillis(1).isAfter(limit)) {
         Point step = steps.next();
-        requireToFollow(step, reached().point);
+        archive.requireToFollow(step, reached().point);
         if (step.instant().isAfter(limit)) break;
         add(step);
       }
@@ -106,14 +106,6 @@ final class Download {
           "%s; the last good state before it is of %s, so restore with --at %s%s"
               .formatted(e.getMessage(), good, good, laterStates(limit, bases)),
           e);
-    }
-  }
-
-  private void requireToFollow(Point step, Point before) throws DamageException {
-    if (step.cluster() != before.cluster()
-        || step.spec().id() != before.spec().id()
-        || !(step.isWhole() || step.since().equals(OptionalLong.of(before.id())))) {
-      throw new DamageException(archive.pathOfStep(step.number()) + " belongs to another backup");
     }
   }
 

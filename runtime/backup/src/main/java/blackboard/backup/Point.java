@@ -1,5 +1,9 @@
 package blackboard.backup;
 
+import blackboard.client.backup.Descent;
+import blackboard.core.snapshot.Differences;
+import blackboard.core.store.Store;
+import blackboard.program.Layout;
 import blackboard.client.backup.BackupFile;
 import blackboard.core.progress.Balance;
 import blackboard.wire.codec.Since;
@@ -55,6 +59,27 @@ public record Point(
     long id = Balance.mix(Balance.mix(Balance.mix(cluster) + spec.id()) + version);
     for (long stamp : stamps) id = Balance.mix(id + stamp);
     return id;
+  }
+
+  boolean isOfSameSpace(Point other) {
+    return cluster == other.cluster && spec.id() == other.spec.id();
+  }
+
+  List<Integer> types() {
+    return Layout.decode(spec.layout()).types().stream().map(Layout.Type::id).toList();
+  }
+
+  /** The files' checksums were right, so only a bug can fail this. */
+  void requireAsStamped(int partition, Store rebuilt) {
+    if (Differences.stampOf(rebuilt) != stamps.get(partition)) {
+      throw new IllegalStateException(
+          "the backup's rows do not add up to partition %d as it was at %s".formatted(partition, instant()));
+    }
+  }
+
+  /** The part that tells connectors which space a copy descends from. */
+  BackupFile.Part descent() {
+    return new BackupFile.Memos(0, Descent.from(Descent.nameOf(spec.id(), cluster)));
   }
 
   boolean isWhole() {

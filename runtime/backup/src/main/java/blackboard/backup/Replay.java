@@ -1,5 +1,9 @@
 package blackboard.backup;
 
+import blackboard.client.context.OpenSpace;
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
+import java.util.Iterator;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.BackupSource;
 import blackboard.client.backup.Descent;
@@ -30,17 +34,10 @@ import java.util.function.Function;
  * partition's store in turn, and exports that with the code that a node would use.
  */
 public final class Replay implements BackupSource, Closeable {
-  private interface Export extends Function<Optional<Content.Cursor>, Reply> {}
-
   private final Spool spool;
   private final Point point;
   private final byte[] jar;
-  private final List<Integer> types;
-
-  /** What is left to export of the present partition. The cursor is the first one's. */
-  private final ArrayDeque<Export> exports = new ArrayDeque<>();
-
-  private Optional<Content.Cursor> cursor = Optional.empty();
+  private Iterator<BackupFile.Part> export = Collections.emptyIterator();
   private int partition = -1;
   private boolean hasNamedOriginal;
 
@@ -48,7 +45,7 @@ public final class Replay implements BackupSource, Closeable {
     this.spool = spool;
     point = reached.point();
     jar = reached.jar();
-    types = Layout.decode(point.spec().layout()).types().stream().map(Layout.Type::id).toList();
+
   }
 
   /**
@@ -95,49 +92,19 @@ public final class Replay implements BackupSource, Closeable {
   }
 
   @Override
-  public BackupFile.Part next() {
-    if (exports.isEmpty() && partition + 1 < point.spec().partitions()) beginPartition();
-    if (exports.isEmpty()) return ending();
-    Reply page = exports.element().apply(cursor);
-    BackupFile.Part part;
-    if (page instanceof Reply.Exported exported) {
-      part = new BackupFile.Contents(exported.contents());
-      cursor = exported.next();
-    } else {
-      part = new BackupFile.Memos(partition, ((Reply.Memos) page).memos());
-      cursor = ((Reply.Memos) page).next();
-    }
-    if (cursor.isEmpty()) exports.remove();
-    return part;
+  public CompletableFuture<BackupFile.Part> nextFor(OpenSpace space) {
+    return FileJob.on(space.client.background, this::next);
   }
 
-  private BackupFile.Part ending() {
+  public BackupFile.Part next() throws IOException {
+    if (!export.hasNext() && partition + 1 < point.spec().partitions()) {
+      partition++;
+      export = PartitionExport.ofAll(point, partition, spool.rebuild(point, partition));
+    }
+    if (export.hasNext()) return export.next();
     if (hasNamedOriginal) return new BackupFile.End();
     hasNamedOriginal = true;
-    return new BackupFile.Memos(
-        0, Descent.from(Descent.nameOf(point.spec().id(), point.cluster())));
-  }
-
-  private void beginPartition() {
-    Store store = rebuild(++partition);
-    long version = point.version();
-    exports.add(after -> Exports.page(store, new Request.Export(version, types, after)));
-    exports.add(after -> new DoubtList(store).export(new Request.ExportDoubts(version, after)));
-    exports.add(after -> Memos.page(store, new Request.ExportMemos(version, after)));
-  }
-
-  private Store rebuild(int number) {
-    try {
-      Store store = spool.rebuild(number);
-      if (Differences.stampOf(store) != point.stamps().get(number)) {
-        throw new DamageException(
-            "the backup's rows do not add up to partition %d as it was at %s"
-                .formatted(number, instant()));
-      }
-      return store;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return point.descent();
   }
 
   @Override

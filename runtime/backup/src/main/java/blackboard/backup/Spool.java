@@ -52,13 +52,14 @@ final class Spool implements Closeable {
     end = 0;
   }
 
-  Store rebuild(int partition) throws IOException {
+  Store rebuild(Point point, int partition) throws IOException {
     var store = new Store();
     for (Extent page : byPartition.getOrDefault(partition, List.of())) {
       var rows = new byte[page.length];
       int _ = Channels.newInputStream(file.position(page.start)).readNBytes(rows, 0, rows.length);
       Differences.apply(rows, store);
     }
+    point.requireAsStamped(partition, store);
     return store;
   }
 

@@ -61,6 +61,7 @@ public final class Main {
           ExplainCommand.class,
           BackupCommands.Save.class,
           BackupCommands.Load.class,
+          BackupCommands.Promote.class,
           NodeCommand.class,
           CredentialsCommand.class,
           AccessCommand.class);

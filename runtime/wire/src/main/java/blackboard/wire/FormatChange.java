@@ -86,7 +86,7 @@ public enum FormatChange {
 
   /** A table's rows may expire, and in runs those that are due wait in the inbox. */
   ROW_EXPIRY(7),
-  /** A replica gives the rows in which two versions differ, for continuous backups. */
+  /** A replica gives the rows in which two versions differ, and a standby can be kept with them. */
   DIFFERENCES(7),
   ;
 

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.backup.Follower;
@@ -29,6 +30,8 @@ final class FollowerAudit {
   private final Follower.Options options;
   private final double failureChance;
   private final double killChance;
+  private final boolean wantsStandby;
+  private @Nullable StandbyAudit standby;
 
   FollowerAudit(
       World world,
@@ -50,9 +53,15 @@ final class FollowerAudit {
             dice.spread(100_000, 2_000_000));
     failureChance = dice.nextBoolean() ? 0 : 0.03;
     killChance = dice.nextBoolean() ? 0 : 0.05;
+    wantsStandby = dice.nextBoolean();
   }
 
   CompletableFuture<Boolean> run() {
+    return follow()
+        .thenCompose(_ -> standby == null ? completedFuture(true) : standby.promoteAndJudge());
+  }
+
+  private CompletableFuture<Boolean> follow() {
     if (!clients.operator().level().has(FormatChange.DIFFERENCES)) {
       return isStopping.getAsBoolean() ? completedFuture(true) : again();
     }
@@ -76,12 +85,15 @@ final class FollowerAudit {
   }
 
   private CompletableFuture<Boolean> again() {
-    return clients.sleep(LOOK_MILLIS).thenCompose(_ -> run());
+    return clients.sleep(LOOK_MILLIS).thenCompose(_ -> follow());
   }
 
   /** Gives false when the follower is to be killed. */
   private CompletableFuture<Boolean> watch(Follower follower) {
     if (follower.ended().isDone()) return follower.ended();
+    if (wantsStandby && standby == null && saved.turns > 0) {
+      standby = new StandbyAudit(world, clients, target);
+    }
     if (isStopping.getAsBoolean()) return catchUp(follower, saved.turns + 2);
     return world.dice().chance(killChance)
         ? completedFuture(false)

@@ -1,5 +1,8 @@
 package blackboard.sim;
 
+import blackboard.wire.control.Promotion;
+import blackboard.backup.Promoter;
+import blackboard.backup.Standby;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -372,6 +375,115 @@ class ContinuousBackupTest {
     script.await(script.clients.create("test", new Ledger(false, true), 3, false));
     assertThat(failureOf(starting(client, target, USUAL)))
         .hasMessageContainingAll("another space", saved.points.getLast().instant().toString());
+  }
+
+  private CompletableFuture<Point> standBy(SimTarget from) {
+    var wishes = new Restore.Wishes(Optional.of("standby"), OptionalInt.of(2), OptionalInt.empty(), Optional.empty(), false, caveats::add);
+    return Standby.run(client, from, wishes, script.clients.process, Runnable::run, _ -> {});
+  }
+
+  private CompletableFuture<?> promoting(Promotion how) {
+    return Promoter.promote(client, "standby", how, 10_000);
+  }
+
+  private AsyncSpace promote(Promotion how) {
+    script.await(promoting(how));
+    return script.await(client.space("standby"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyOutlastsADeployAndAKillAndHasKeysTimersAndHigherVersions(boolean inRuns) {
+    start(inRuns);
+    follow(new Follower.Options(Duration.ofMillis(100), Duration.ofDays(1)));
+    var standby = standBy(target);
+    transferFor(SECONDS);
+    var _ = script.deploy(new Ledger(inRuns, false));
+    transferFor(SECONDS);
+    AsyncSpace original = script.deploy(new Ledger(inRuns, true));
+    script.runFor(5 * SECONDS);
+    script.await(original.once("key").write(new Alarm(1)));
+    script.cluster.node(2).kill();
+    transferFor(2 * SECONDS);
+    script.runFor(58 * SECONDS);
+    script.finish();
+    catchUp();
+    assertThat(failureOf(client.space("standby"))).hasMessageContaining("no space standby");
+
+    AsyncSpace copy = promote(Promotion.CAUGHT_UP);
+    assertThat(script.await(standby).number()).isEqualTo(saved.points.getLast().number());
+    assertThat(script.await(copy.readAll(Match.of(Account.class))))
+        .containsExactlyInAnyOrderElementsOf(script.readAll(Account.class));
+    assertThat(count(copy, Receipt.class)).isEqualTo(count(original, Receipt.class));
+    long last = script.await(original.freshVersion()).version();
+    long first = script.await(copy.freshVersion()).version();
+    assertThat(first).isGreaterThan(last);
+    assertThat(copy.spec().mayHaveLostData(last, first)).isFalse();
+    script.await(copy.once("key").write(new Alarm(1)));
+    script.runFor(25 * SECONDS);
+    assertThat(count(copy, Alarm.class)).isOne();
+    script.runFor(20 * SECONDS);
+    assertThat(count(copy, Alarm.class)).isZero();
+  }
+
+  @Test
+  void aStandbyThatIsPromotedInMidTrafficHasNoDebitWithoutItsCredit() {
+    start(false);
+    follow(new Follower.Options(Duration.ofMillis(30), Duration.ofDays(1), 1, 1 << 30));
+    for (int round = 0; round < 8; round++) {
+      var standby = standBy(target);
+      transferFor(2 * SECONDS);
+      var promoted = promoting(Promotion.CAUGHT_UP);
+      long savedBefore = saved.points.getLast().number();
+      while (!promoted.isDone()) transferFor(20 * MILLIS);
+
+      AsyncSpace copy = script.await(client.space("standby"));
+      Point point = script.await(standby);
+      assertThat(point.number()).isGreaterThanOrEqualTo(savedBefore);
+      assertBalanced(copy);
+      script.await(Dropping.of(client, "standby", false));
+    }
+  }
+
+  @Test
+  void aStandbyThatCannotReadItsTargetIsPromotedOnlyByForce() {
+    start(false);
+    follow(USUAL);
+    boolean[] isLost = {false};
+    var _ = standBy(target.failing(() -> isLost[0]));
+    transferFor(SECONDS);
+    script.runFor(5 * SECONDS);
+    isLost[0] = true;
+    transferFor(SECONDS);
+
+    assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("--force");
+    assertThat(caveats).singleElement().asString().contains("the standby stays at");
+    assertThat(count(promote(Promotion.AS_IT_IS), Receipt.class)).isEqualTo(50);
+  }
+
+  @Test
+  void aStandbyWhoseNextStepsHaveBeenDeletedGoesOnFromALaterBase() {
+    start(false);
+    follow(new Follower.Options(Duration.ofMillis(500), Duration.ofSeconds(2)));
+    boolean[] isLost = {false};
+    var _ = standBy(target.failing(() -> isLost[0]));
+    transferFor(2 * SECONDS);
+    isLost[0] = true;
+    transferFor(8 * SECONDS);
+    script.finish();
+    catchUp();
+    isLost[0] = false;
+
+    AsyncSpace copy = promote(Promotion.CAUGHT_UP);
+    assertThat(caveats).anyMatch(it -> it.contains("a later base is read"));
+    assertThat(count(copy, Receipt.class)).isEqualTo(500);
+    assertBalanced(copy);
+  }
+
+  @Test
+  void withoutAStandbyThereIsNothingToPromote() {
+    start(false);
+    assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("no standby");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package blackboard.client.backup;
 
+import blackboard.client.context.OpenSpace;
+import java.util.concurrent.CompletableFuture;
 import blackboard.wire.FormatLevel;
 import java.util.OptionalInt;
 
@@ -19,6 +21,6 @@ public interface BackupSource {
   /** Comes after the head. Empty if the backup is too old to say. */
   OptionalInt replicas();
 
-  /** Contents or memos, and at last the end. */
-  BackupFile.Part next();
+  /** The next part for the space that is being filled, and at last the end. It does not block. */
+  CompletableFuture<BackupFile.Part> nextFor(OpenSpace space);
 }

@@ -78,6 +78,7 @@ public final class Needs {
               Request.Import.class,
               Request.ImportPiece.class,
               Request.ImportMemos.class,
+              Request.ImportRemovals.class,
               Request.ExportHeld.class,
               Request.KeepHold.class,
               Request.Forgo.class,
@@ -126,6 +127,7 @@ public final class Needs {
       case ControlRequest.RetireSpace it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.DropSpace it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.Protect it -> new ById(Need.ADMIN, it.space());
+      case ControlRequest.Promote it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.Attend it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.GetReceipt _ -> anywhere(Need.ANY_ADMIN);
       case ControlRequest.Drain _,

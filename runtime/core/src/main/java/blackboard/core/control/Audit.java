@@ -112,6 +112,7 @@ final class Audit {
               + space(it.space(), map);
       case ControlRequest.Protect it ->
           (it.isProtected() ? "protects " : "ends the protection of ") + space(it.space(), map);
+      case ControlRequest.Promote it -> "promotes " + space(it.space(), map);
       case ControlRequest.Drain it ->
           (it.draining() ? "drains nodes " : "stops draining nodes ") + it.nodes();
       case ControlRequest.Remove it -> "removes nodes " + it.nodes();

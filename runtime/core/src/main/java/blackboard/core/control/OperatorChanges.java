@@ -77,6 +77,13 @@ public final class OperatorChanges {
         yield done(draft);
       }
       case ControlRequest.Protect protect -> protect(protect, draft);
+      case ControlRequest.Promote promote -> {
+        if (!draft.map().level().has(FormatChange.DIFFERENCES)) {
+          throw new ControlRefusal(Why.INVALID, "the cluster can have no standby yet");
+        }
+        draft.edit(new MapDelta.Promote(spec(draft.map(), promote.space()).id(), promote.how()));
+        yield done(draft);
+      }
       case ControlRequest.RetireSpace retire -> retire(retire, draft);
       case ControlRequest.Revise(long _, int space) -> {
         SpaceSpec old = spec(draft.map(), space);

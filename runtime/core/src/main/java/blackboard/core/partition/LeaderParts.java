@@ -179,6 +179,7 @@ final class LeaderParts {
     predictor = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;
     context.revision = engineRevision;
     ages.use(schema);
+    ages.noteRestoring(code.spec().isRestoring());
     calls.use(next);
   }
 

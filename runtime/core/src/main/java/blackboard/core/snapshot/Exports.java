@@ -80,6 +80,24 @@ public final class Exports {
     return new Exports(snapshot, false, null, request.types()).page(request.after());
   }
 
+  /** The same without the stored tuples. */
+  public static Reply pageOfWaiting(Store snapshot, Request.Export request) {
+    return new Exports(snapshot, false, null, request.types()).page(request.after(), List.of());
+  }
+
+  /** For {@link #storedAt}. */
+  public static Exports of(Store snapshot) {
+    return new Exports(snapshot, false, null, List.of());
+  }
+
+  /** One tuple as a page would have it. */
+  public Optional<Content> storedAt(Content.Place place) {
+    Key key = place.position().key();
+    long row = place.position().row();
+    return Optional.ofNullable(state.get(Trees.tuples(place.type()), key.high(), key.low(), row))
+        .map(tuple -> stored(place.type(), new Row(key.high(), key.low(), row, tuple)));
+  }
+
   /**
    * No tuple enters a held space, so pages of its live state miss none, whoever serves them. They
    * begin with the rows that silent takers may yet give back.
@@ -111,11 +129,14 @@ public final class Exports {
   }
 
   private Reply page(Optional<Content.Cursor> after) {
-    List<Integer> trees =
+    return page(after,
         IntStream.rangeClosed(0, Trees.typeOf(state.treeCount()))
             .filter(types::contains)
             .mapToObj(Trees::tuples)
-            .toList();
+            .toList());
+  }
+
+  private Reply page(Optional<Content.Cursor> after, List<Integer> trees) {
     Optional<Content.Cursor> pastTakes =
         after.filter(last -> last.tree() != Trees.SESSIONS && last.tree() != Trees.META);
     Optional<Content.Cursor> inTuples = pastTakes.filter(last -> last.tree() != Trees.INBOX);
@@ -268,7 +289,7 @@ public final class Exports {
         bytes += away.bytes().length;
       }
     } else {
-      addStored(Trees.typeOf(tree), row);
+      contents.add(stored(Trees.typeOf(tree), row));
     }
     bytes += row.bytes().length;
     if (bytes >= Search.MAX_BYTES || contents.size() >= MAX_CONTENTS) {
@@ -277,12 +298,12 @@ public final class Exports {
     return next.isEmpty();
   }
 
-  private void addStored(int type, Row row) {
+  private Content stored(int type, Row row) {
     byte[] parked = state.get(Trees.parked(type), row.high(), row.low(), row.row());
     Arrival arrived = arrivalOf(type, row);
     Optional<Failure> failure = Optional.ofNullable(parked).map(Tuples.FAILURES::decode);
     bytes += parked == null ? 0 : parked.length;
-    contents.add(
+    return
         new Content.Stored(
             type,
             placeOf(type, row),
@@ -292,7 +313,7 @@ public final class Exports {
                 ? OptionalLong.empty()
                 : OptionalLong.of(clockMillis - arrived.millis()),
             Leases.stateOf(state, type, row),
-            arrived == null ? Arrival.NO_NUMBER : arrived.number()));
+            arrived == null ? Arrival.NO_NUMBER : arrived.number());
   }
 
   /** A merged bag's tuple that was on its way is the youngest. Parked ones date each other. */

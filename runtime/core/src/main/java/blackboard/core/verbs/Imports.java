@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.Position;
 import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -56,6 +57,20 @@ final class Imports {
       throw Refusal.invalid("the backup holds a tuple past the limit on size");
     }
     context.store.put(Trees.META, Trees.META_PIECES, 0, context.newNumber(), bytes);
+  }
+
+  static void removeAll(List<Content.Place> places, Context context, Phase phase, Surroundings node) {
+    int types = restoredLayout(phase, node).types().size();
+    if (places.stream().anyMatch(it -> it.type() < 0 || it.type() >= types)) {
+      throw Refusal.invalid("the backup's program has no such tuple type");
+    }
+    for (Content.Place place : places) {
+      int type = place.type();
+      Position at = place.position();
+      for (int tree : new int[] {Trees.tuples(type), Trees.parked(type), Trees.arrived(type)}) {
+        context.store.remove(tree, at.key().high(), at.key().low(), at.row());
+      }
+    }
   }
 
   static void addMemos(

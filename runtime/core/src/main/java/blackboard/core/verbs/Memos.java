@@ -56,6 +56,11 @@ public final class Memos {
     return new Reply.Memos(page.memos, page.next);
   }
 
+  /** What a backup of a version keeps of one row of its sessions. */
+  public static Optional<Memo> ofCall(Row row, Store snapshot, long version) {
+    return Sessions.memoOf(row, version, Meta.of(snapshot, 0).clockMillis());
+  }
+
   static long sizeBytes(Memo memo) {
     return (long) CODEC.encode(memo).length + Store.ROW_OVERHEAD_BYTES;
   }

@@ -79,6 +79,7 @@ final class ProgramNeeds {
       case Request.Renew _, Request.Confirm _, Request.Withdraw _, Request.Remember _ -> true;
       case Request.StartWatch _, Request.StopWatch _ -> true;
       case Request.Import _, Request.ImportPiece _, Request.ImportMemos _ -> false;
+      case Request.ImportRemovals _ -> false;
     };
   }
 

@@ -1,5 +1,9 @@
 package blackboard.node.data;
 
+import blackboard.wire.control.Promotion;
+import blackboard.backup.Promoter;
+import blackboard.backup.Standby;
+import blackboard.backup.Point;
 import blackboard.backup.Follower;
 import blackboard.backup.Replay;
 import blackboard.backup.Target;
@@ -35,7 +39,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code blackboard backup} and {@code blackboard restore}. */
+/** {@code blackboard backup}, {@code restore} and {@code promote}. */
 @SuppressWarnings("NullAway.Init")
 public final class BackupCommands {
   private static final Executor FILE_THREADS =
@@ -161,6 +165,11 @@ public final class BackupCommands {
             "Of a TARGET, the last state before this, as in 2027-01-31T09:00:00Z. Default: the newest.")
     private @Nullable OffsetDateTime at;
 
+    @Option(
+        names = "--follow",
+        description = "Be a standby: keep the new space up with a TARGET until 'blackboard promote'.")
+    private boolean follows;
+
     @Parameters(paramLabel = "FILE|TARGET", description = "From 'blackboard backup'.")
     private String place;
 
@@ -177,6 +186,7 @@ public final class BackupCommands {
                 Optional.ofNullable(keepsTokens),
                 isPaused,
                 command.commandLine().getErr()::println);
+        if (follows) return standBy(connection, wishes);
         if (Target.isRemote(place) || Files.isDirectory(Path.of(place))) {
           return fromTarget(connection, wishes);
         }
@@ -185,6 +195,15 @@ public final class BackupCommands {
               place + " holds just one state; --at needs a target of 'backup --follow'");
         }
         return report(command, Restore.from(Path.of(place), connection, wishes));
+      }
+    }
+
+    private int standBy(Blackboard connection, Restore.Wishes wishes) throws IOException {
+      if (at != null) throw new CommandException("a standby has the newest state, so --follow takes no --at");
+      try (Target target = Target.open(place)) {
+        Point promoted =
+            Futures.await(Standby.run(connection.client(), target, wishes, FILE_THREADS, FILE_THREADS, it -> report(command, Held.of(it, false))));
+        return report(command, Held.of(promoted, true));
       }
     }
 
@@ -200,6 +219,38 @@ public final class BackupCommands {
 
     private static OptionalInt given(@Nullable Integer option) {
       return option == null ? OptionalInt.empty() : OptionalInt.of(option);
+    }
+  }
+
+  /** The original's state that a standby has. */
+  record Held(String at, long version, boolean promoted) {
+    static Held of(Point point, boolean promoted) {
+      return new Held(point.instant().toString(), point.version(), promoted);
+    }
+  }
+
+  /** {@code blackboard promote}. */
+  @Command(name = "promote", description = "Has a standby catch up with its target, and serve. Stop the original first.")
+  public static final class Promote implements Runnable {
+    @Mixin private ClusterOption cluster;
+
+    @Mixin private SpaceOption space;
+
+    @Option(names = "--force", description = "Serve the state that it has, without reading the target.")
+    private boolean force;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds = 60;
+
+    @Spec private CommandSpec command;
+
+    @Override
+    public void run() {
+      try (Blackboard connection = cluster.connect()) {
+        Promotion how = force ? Promotion.AS_IT_IS : Promotion.CAUGHT_UP;
+        Futures.await(Promoter.promote(connection.client(), space.name(), how, timeoutSeconds * 1000L));
+        command.commandLine().getOut().println(space.name() + " serves");
+      }
     }
   }
 

@@ -51,4 +51,7 @@ public record MapDelta(long version, List<Edit> edits) {
 
   @Since(7)
   public record Protect(int space, boolean isProtected) implements Edit {}
+
+  @Since(7)
+  public record Promote(int space, Promotion how) implements Edit {}
 }

@@ -88,6 +88,10 @@ public sealed interface Content {
     COMPLETED
   }
 
+  /** Where a tuple is stored. */
+  @Since(7)
+  record Place(int type, Position position) {}
+
   record Parked(String rule, String error) {}
 
   /** The last row of a page. Only the partition that made it can read it. */

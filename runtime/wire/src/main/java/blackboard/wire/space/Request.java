@@ -264,6 +264,10 @@ public sealed interface Request {
    */
   record ImportPiece(RequestId id, byte[] bytes) implements Change {}
 
+  /** Takes imported tuples out again, if they are there. Gets {@link Reply.Saved}. */
+  @Since(7)
+  record ImportRemovals(RequestId id, List<Content.Place> places) implements Change {}
+
   /** As {@link Import}, for what a backup remembers of calls. */
   @Since(6)
   record ImportMemos(RequestId id, List<Memo> memos) implements Change {}

@@ -82,6 +82,10 @@ public record SpaceSpec(
         passesPausedTimers);
   }
 
+  public SpaceSpec untraced() {
+    return new SpaceSpec(id, name, partitions, false, firstVersion, revision, program, layout, pausedRules, passesPausedTimers);
+  }
+
   public Pauses pauses() {
     return Pauses.decode(pausedRules);
   }

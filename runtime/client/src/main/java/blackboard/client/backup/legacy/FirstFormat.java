@@ -42,6 +42,7 @@ public final class FirstFormat {
           BackupFile.Contents _,
           BackupFile.Replicas _,
           BackupFile.Memos _,
+          BackupFile.Removals _,
           BackupFile.End _ ->
           List.of();
     };

@@ -34,6 +34,9 @@ public final class Ages {
 
   private int[] timed;
 
+  /** A restore's rows keep their numbers, and so may arrive in any order. */
+  private boolean isRestoring;
+
   /** As of the last entry. */
   private long number;
 
@@ -87,7 +90,11 @@ public final class Ages {
   /** Called for each entry. The first of a second marks the one before, so none is made for it. */
   public void noteEntry() {
     long now = context.nowMillis();
-    if (now / MARK_MILLIS != millis / MARK_MILLIS
+    if (isRestoring) {
+      for (Row mark; (mark = markAfter(store, -1)) != null; ) {
+        store.remove(Trees.META, Trees.META_MARKS, 0, mark.row());
+      }
+    } else if (now / MARK_MILLIS != millis / MARK_MILLIS
         && mayMatter()
         && !store.contains(Trees.META, Trees.META_MARKS, 0, number)) {
       store.put(Trees.META, Trees.META_MARKS, 0, number, MILLIS.encode(millis));
@@ -111,6 +118,10 @@ public final class Ages {
         keptMillis = MILLIS.decode(marks.get(i).bytes());
       }
     }
+  }
+
+  public void noteRestoring(boolean isUnderWay) {
+    isRestoring = isUnderWay;
   }
 
   public void use(Schema schema) {
