@@ -38,8 +38,7 @@ public class Cost {
   private static final int RATE = 5000;
   private static final int CLIENTS = 25;
 
-  /** A killed follower's pins last as long. */
-  private static final int STEADY_SECONDS = 45;
+  private static final int STEADY_SECONDS = Integer.getInteger("steady", 45);
 
   private static final int FLAT_OUT_SECONDS = 10;
 

@@ -1,4 +1,4 @@
-"""Follows a busy bank on real processes, loses its cluster, and restores it in another.
+"""Follows a busy bank on real processes, loses its cluster, and has it back in another.
 
 It does so with a folder, and with S3 if SeaweedFS's `weed` is on the path. All stays on loopback.
 """
@@ -147,9 +147,11 @@ def catch_up(followers: dict[int, Process]) -> float:
     return now
 
 
-def check(cluster: Cluster, target: str, load: Transfers, covered: float, at: float = 0) -> None:
-    limit = ["--at", datetime.fromtimestamp(at, timezone.utc).isoformat()] if at else []
-    say(cluster.run("restore", target, "--space", "copy", "--partitions", 3, *limit).strip())
+def restore(cluster: Cluster, *words: str) -> None:
+    say(cluster.run("restore", *words, "--space", "copy", "--partitions", 3).strip())
+
+
+def check_copy(cluster: Cluster, load: Transfers, covered: float, at: float = 0) -> None:
     cluster.run("await", "--space", "copy")
     balances = [it["balance"] for it in cluster.read("copy", "Account")]
     require(len(balances) == ACCOUNTS and sum(balances) == 100 * ACCOUNTS, "money is not conserved")
@@ -189,6 +191,11 @@ def main(folder: Path, stack: ExitStack) -> None:
     until("a transfer is saved", lambda: load.saved)
     early = catch_up(followers)
     at = time.time()
+    second = Cluster(folder / "second", 1)
+    stack.callback(second.down)
+    waiting = second.command("restore", targets[-1], "--follow", "--space", "copy")
+    standby = stack.enter_context(running(folder / "standby.log", *waiting))
+    until("the standby is warm", lambda: standby.require_alive() or standby.said('"at"'))
 
     say("killing the followers and a node, and pausing the S3 server")
     for follower in followers.values():
@@ -214,11 +221,16 @@ def main(folder: Path, stack: ExitStack) -> None:
         os.kill(node["pid"], signal.SIGKILL)
     load.stopping.set()
     load.join()
-    second = Cluster(folder / "second", 1)
-    stack.callback(second.down)
+    begin = time.time()
+    second.run("promote", "--space", "copy")
+    say(f"promoted in {time.time() - begin:.1f} s")
+    standby.finish()
+    check_copy(second, load, late)
     for target in targets:
-        check(second, target, load, late)
-        check(second, target, load, early, at)
+        restore(second, target)
+        check_copy(second, load, late)
+        restore(second, target, "--at", datetime.fromtimestamp(at, timezone.utc).isoformat())
+        check_copy(second, load, early, at)
     second.run("restore", targets[0])
     second.refuses("another cluster", "backup", "--space", "bank", "--follow", targets[-1])
     (folder / "target/steps/000000000001").write_text("damage")

@@ -364,7 +364,7 @@ final class Simulation {
   }
 
   private CompletableFuture<?> follow() {
-    boolean isChosen = plan.stormNanos < 10 * SECONDS && (Boolean.getBoolean("all") || plan.stormNanos % 5 == 2);
+    boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 5 == 2;
     return isChosen
         ? new FollowerAudit(world, cluster, clients, SPACE, () -> stopping).run()
         : completedFuture(true);
