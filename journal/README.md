@@ -153,6 +153,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A key without its home](a-key-without-its-home.md)
 - [Searching by a field without holding up tasks](searching-by-field.md)
 - [A restore that is whole or absent](restoring-whole.md)
+- [Continuous backup from the differences between versions](continuous-backup.md)
+- [A standby is a restore that keeps reading](warm-standby.md)
 - [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
 - [Pushing changes to mirrors](pushing-changes.md)
 - [Why a command takes a third of a second](starting-a-command.md)

@@ -35,7 +35,9 @@ final class Tail {
 
   /** Takes the steps that follow, up to the first that is missing. It lists no files. */
   void advance() throws IOException {
-    for (Optional<Point> step; (step = archive.stepIfAny(state.point.number() + 1)).isPresent(); ) {
+    while (true) {
+      Optional<Point> step = archive.stepIfAny(state.point.number() + 1);
+      if (step.isEmpty()) return;
       take(step.get());
     }
   }
