@@ -62,7 +62,9 @@ class Diary(SpaceLoad):
             saved = now()
             until(lambda: self.points and self.points[-1] > saved, "a new point")
         self.stop_follower()
-        for number in random.sample(range(1, len(self.points)), min(RESTORES, len(self.points) - 1)):
+        for number in random.sample(
+            range(1, len(self.points)), min(RESTORES, len(self.points) - 1)
+        ):
             self.restore(self.points[number - 1], self.points[number] + 0.0005)
         self.restore(self.points[-2], now())
         shutil.rmtree(self.target)

@@ -89,7 +89,9 @@ final class Archive {
 
   Optional<Point> stepIfAny(long number) throws IOException {
     Optional<byte[]> file = target.read(STEPS, nameOf(number));
-    return file.isEmpty() ? Optional.empty() : Optional.of(decode(STEPS, nameOf(number), file.get(), POINTS));
+    return file.isEmpty()
+        ? Optional.empty()
+        : Optional.of(decode(STEPS, nameOf(number), file.get(), POINTS));
   }
 
   void requireToFollow(Point step, Point before) throws DamageException {
@@ -155,7 +157,10 @@ final class Archive {
   }
 
   private <T> T read(String folder, String name, Codec<T> codec) throws IOException {
-    byte[] file = target.read(folder, name).orElseThrow(() -> new DamageException(path(folder, name) + " is missing"));
+    byte[] file =
+        target
+            .read(folder, name)
+            .orElseThrow(() -> new DamageException(path(folder, name) + " is missing"));
     return decode(folder, name, file, codec);
   }
 

@@ -29,7 +29,8 @@ import java.util.Set;
 final class PartitionCopy implements Iterator<BackupFile.Part> {
   private static final int PART_BYTES = 2 << 20;
   private static final int MOST_ROWS = 30_000;
-  private static final Position START = new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
+  private static final Position START =
+      new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
 
   private final int partition;
   private final ArrayDeque<BackupFile.Part> ready = new ArrayDeque<>();
@@ -104,7 +105,10 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
             change -> {
               from = Search.position(change.row());
               if (changed.size() >= MOST_ROWS || bytes[0] >= PART_BYTES) return false;
-              bytes[0] += change.kind() == RowChanges.Kind.PATCHED ? lengthAt(tree, from) : change.row().bytes().length;
+              bytes[0] +=
+                  change.kind() == RowChanges.Kind.PATCHED
+                      ? lengthAt(tree, from)
+                      : change.row().bytes().length;
               return changed.add(from);
             });
     if (hasEnded) {
@@ -126,7 +130,8 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
     for (Position at : changed) {
       if (tree != Trees.tuples(type) && hasChanged(Trees.tuples(type), at)) continue;
       var place = new Content.Place(type, at);
-      if (!late.remove(place) && rowAt(sent, Trees.tuples(type), at).isPresent()) removals.add(place);
+      if (!late.remove(place) && rowAt(sent, Trees.tuples(type), at).isPresent())
+        removals.add(place);
       exports
           .storedAt(place)
           .ifPresent(it -> {
@@ -140,7 +145,8 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
 
   private boolean hasChanged(int tree, Position at) {
     return !Arrays.equals(
-        rowAt(sent, tree, at).map(Row::bytes).orElse(null), rowAt(state, tree, at).map(Row::bytes).orElse(null));
+        rowAt(sent, tree, at).map(Row::bytes).orElse(null),
+        rowAt(state, tree, at).map(Row::bytes).orElse(null));
   }
 
   /** The space forgets them by their age, as the original does, so none is removed. */
@@ -155,7 +161,8 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
               Memos.ofCall(row, state, version)
                   .ifPresentOrElse(
                       memos::add,
-                      () -> Memos.ofCall(row, state, Long.MAX_VALUE).ifPresent(_ -> early.add(at))));
+                      () ->
+                          Memos.ofCall(row, state, Long.MAX_VALUE).ifPresent(_ -> early.add(at))));
     }
     if (!memos.isEmpty()) ready.add(new BackupFile.Memos(partition, memos));
   }

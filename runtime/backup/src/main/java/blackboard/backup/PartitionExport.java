@@ -50,12 +50,15 @@ final class PartitionExport implements Iterator<BackupFile.Part> {
         partition,
         after -> Exports.pageOfWaiting(store, new Request.Export(version, types, after)),
         after -> new DoubtList(store).export(new Request.ExportDoubts(version, after)),
-        after -> ofConnectors((Reply.Memos) Memos.page(store, new Request.ExportMemos(version, after))));
+        after ->
+            ofConnectors((Reply.Memos) Memos.page(store, new Request.ExportMemos(version, after))));
   }
 
   private static Reply ofConnectors(Reply.Memos page) {
     return new Reply.Memos(
-        page.memos().stream().filter(it -> it instanceof Memo.Appended || it instanceof Memo.Draining).toList(),
+        page.memos().stream()
+            .filter(it -> it instanceof Memo.Appended || it instanceof Memo.Draining)
+            .toList(),
         page.next().filter(it -> it.tree() != Trees.SESSIONS));
   }
 

@@ -1,11 +1,11 @@
 package blackboard.backup;
 
+import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Descent;
+import blackboard.core.progress.Balance;
 import blackboard.core.snapshot.Differences;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
-import blackboard.client.backup.BackupFile;
-import blackboard.core.progress.Balance;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Instant;
@@ -73,7 +73,8 @@ public record Point(
   void requireAsStamped(int partition, Store rebuilt) {
     if (Differences.stampOf(rebuilt) != stamps.get(partition)) {
       throw new IllegalStateException(
-          "the backup's rows do not add up to partition %d as it was at %s".formatted(partition, instant()));
+          "the backup's rows do not add up to partition %d as it was at %s"
+              .formatted(partition, instant()));
     }
   }
 

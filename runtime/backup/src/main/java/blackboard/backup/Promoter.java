@@ -16,7 +16,9 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Tells a {@link Standby} to finish, through its cluster's map, and waits until the space serves. */
+/**
+ * Tells a {@link Standby} to finish, through its cluster's map, and waits until the space serves.
+ */
 public final class Promoter {
   private static final long POLL_MILLIS = 50;
 
@@ -37,7 +39,8 @@ public final class Promoter {
   }
 
   /** It may be repeated, so it also succeeds for a space that serves already. */
-  public static CompletableFuture<SpaceSpec> promote(ClientContext client, String name, Promotion how, long patienceMillis) {
+  public static CompletableFuture<SpaceSpec> promote(
+      ClientContext client, String name, Promotion how, long patienceMillis) {
     return new Promoter(client, name, how, patienceMillis).look();
   }
 
@@ -50,12 +53,14 @@ public final class Promoter {
     if (whole.isPresent()) return client.awaitSwitch(whole.get().spec());
     Optional<ClusterMap.Space> hidden =
         map.spaces().stream()
-            .filter(it -> it.spec().finalName().equals(name) && map.level().has(FormatChange.DIFFERENCES))
+            .filter(it ->
+                it.spec().finalName().equals(name) && map.level().has(FormatChange.DIFFERENCES))
             .findAny();
     absentMillis = hidden.isPresent() ? 0 : absentMillis + POLL_MILLIS;
     if (absentMillis > ABSENCE_MILLIS) {
       throw new Refused(
-          Reason.NOT_FOUND, "no standby of %s is running; use 'blackboard restore' on its target".formatted(name));
+          Reason.NOT_FOUND,
+          "no standby of %s is running; use 'blackboard restore' on its target".formatted(name));
     }
     if (client.network.nanos() - endNanos > 0) {
       throw new Unknown(

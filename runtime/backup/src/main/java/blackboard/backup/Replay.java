@@ -1,33 +1,19 @@
 package blackboard.backup;
 
-import blackboard.client.context.OpenSpace;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
-import java.util.Iterator;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.BackupSource;
-import blackboard.client.backup.Descent;
-import blackboard.core.snapshot.Differences;
-import blackboard.core.snapshot.Exports;
-import blackboard.core.store.Store;
-import blackboard.core.verbs.DoubtList;
-import blackboard.core.verbs.Memos;
-import blackboard.program.Layout;
+import blackboard.client.context.OpenSpace;
 import blackboard.wire.FormatLevel;
-import blackboard.wire.space.Content;
-import blackboard.wire.space.Reply;
-import blackboard.wire.space.Request;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Gives one point of a continuous backup as if it were a backup's file. It rebuilds each
@@ -45,7 +31,6 @@ public final class Replay implements BackupSource, Closeable {
     this.spool = spool;
     point = reached.point();
     jar = reached.jar();
-
   }
 
   /**

@@ -40,7 +40,9 @@ public final class Standby implements BackupSource {
 
   private static final long POLL_MILLIS = 200;
 
-  /** Listing a target costs more than a look for its next step, and is the only way to find a gap. */
+  /**
+   * Listing a target costs more than a look for its next step, and is the only way to find a gap.
+   */
   private static final long LIST_MILLIS = 10_000;
 
   /** The original has changed in a way that only a new space can follow. */
@@ -86,20 +88,32 @@ public final class Standby implements BackupSource {
    * @param progress hears of each point that has been sent
    */
   public static CompletableFuture<Point> run(
-      ClientContext client, Target target, Restore.Wishes wishes, Executor files, Executor readers, Consumer<Point> progress) {
+      ClientContext client,
+      Target target,
+      Restore.Wishes wishes,
+      Executor files,
+      Executor readers,
+      Consumer<Point> progress) {
     return FileJob.on(files, () -> new Tail(new Archive(target), readers, wishes.caveats()))
         .thenCompose(tail -> fill(client, tail, wishes, files, progress));
   }
 
   private static CompletableFuture<Point> fill(
-      ClientContext client, Tail tail, Restore.Wishes wishes, Executor files, Consumer<Point> progress) {
+      ClientContext client,
+      Tail tail,
+      Restore.Wishes wishes,
+      Executor files,
+      Consumer<Point> progress) {
     var standby = new Standby(tail, files, wishes.caveats(), progress);
     return Restore.from(client, standby, wishes)
         .thenApply(_ -> standby.sending)
         .exceptionallyComposeAsync(
             failure -> {
               if (!(Futures.cause(failure) instanceof Outdated)) return failedFuture(failure);
-              wishes.caveats().accept("the original has another program, pause or life, so the standby is filled anew");
+              wishes
+                  .caveats()
+                  .accept(
+                      "the original has another program, pause or life, so the standby is filled anew");
               return fill(client, tail, wishes, files, progress);
             },
             files);
@@ -108,7 +122,8 @@ public final class Standby implements BackupSource {
   /** A trace must begin with the tuples that its space began with, so the copy has none. */
   @Override
   public BackupFile.Head head() {
-    return new BackupFile.Head(first.spec().untraced(), first.version() + VERSIONS_AHEAD, jar, first.cluster());
+    return new BackupFile.Head(
+        first.spec().untraced(), first.version() + VERSIONS_AHEAD, jar, first.cluster());
   }
 
   @Override
@@ -178,7 +193,8 @@ public final class Standby implements BackupSource {
 
   private void readOn(Promotion promotion, long nowMillis) {
     try {
-      if (promotion == Promotion.CAUGHT_UP || (promotion == Promotion.NONE && nowMillis >= listDueMillis)) {
+      if (promotion == Promotion.CAUGHT_UP
+          || (promotion == Promotion.NONE && nowMillis >= listDueMillis)) {
         listDueMillis = nowMillis + LIST_MILLIS;
         tail.catchUp();
         lastSetback = "";
@@ -187,7 +203,8 @@ public final class Standby implements BackupSource {
       }
       isPromoted = promotion != Promotion.NONE;
     } catch (IOException e) {
-      String setback = "the standby stays at %s: %s".formatted(tail.state().point().instant(), e.getMessage());
+      String setback =
+          "the standby stays at %s: %s".formatted(tail.state().point().instant(), e.getMessage());
       if (!setback.equals(lastSetback)) caveats.accept(setback);
       lastSetback = setback;
     }

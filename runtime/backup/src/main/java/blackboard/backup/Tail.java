@@ -82,9 +82,11 @@ final class Tail {
     state = newest;
   }
 
-  private static State download(Archive archive, Executor threads, Consumer<String> caveats) throws IOException {
+  private static State download(Archive archive, Executor threads, Consumer<String> caveats)
+      throws IOException {
     try (var spool = new Spool()) {
-      Download.Reached reached = new Download(archive, spool, threads).until(Optional.empty(), caveats);
+      Download.Reached reached =
+          new Download(archive, spool, threads).until(Optional.empty(), caveats);
       List<Store> stores = new ArrayList<>();
       for (int partition = 0; partition < reached.point().spec().partitions(); partition++) {
         stores.add(spool.rebuild(reached.point(), partition));

@@ -54,17 +54,32 @@ final class StandbyAudit {
 
   private CompletableFuture<Boolean> standBy() {
     Dice dice = world.dice();
-    OptionalInt partitions = dice.nextBoolean() ? OptionalInt.empty() : OptionalInt.of(dice.nextInt(1, 5));
-    var wishes = new Restore.Wishes(Optional.of(NAME), partitions, OptionalInt.empty(), Optional.empty(), true, world::note);
+    OptionalInt partitions =
+        dice.nextBoolean() ? OptionalInt.empty() : OptionalInt.of(dice.nextInt(1, 5));
+    var wishes =
+        new Restore.Wishes(
+            Optional.of(NAME),
+            partitions,
+            OptionalInt.empty(),
+            Optional.empty(),
+            true,
+            world::note);
     return Futures.either(
-        Standby.run(clients.operator(), target, wishes, clients.process, Runnable::run, _ -> world.coverage().count("backups: points sent to a standby")),
+        Standby.run(
+            clients.operator(),
+            target,
+            wishes,
+            clients.process,
+            Runnable::run,
+            _ -> world.coverage().count("backups: points sent to a standby")),
         _ -> completedFuture(true),
         failure ->
             Session.isPassing(failure) || Futures.cause(failure) instanceof UncheckedIOException
                 ? clients
                     .sleep(200)
                     .thenCompose(_ -> clients.insist(clients.operator()::currentMap))
-                    .thenCompose(map -> map.space(NAME).isPresent() ? completedFuture(true) : standBy())
+                    .thenCompose(
+                        map -> map.space(NAME).isPresent() ? completedFuture(true) : standBy())
                 : failedFuture(failure));
   }
 
@@ -93,7 +108,8 @@ final class StandbyAudit {
         if (part instanceof BackupFile.Contents(var some)) expected.addAll(some);
       }
       // A paused rule may hold up the first run, and a tuple on its way back would change it.
-      if (!replay.head().spec().pausedRules().isEmpty() || expected.stream().anyMatch(Content.WaitingReturn.class::isInstance)) {
+      if (!replay.head().spec().pausedRules().isEmpty()
+          || expected.stream().anyMatch(Content.WaitingReturn.class::isInstance)) {
         return completedFuture(true);
       }
     } catch (IOException e) {
@@ -105,7 +121,8 @@ final class StandbyAudit {
           List<Content> found = contentsOf(file.bytes());
           if (found.size() != expected.size() || !queuesOf(found).equals(queuesOf(expected))) {
             throw new SimulationFailure(
-                "a promoted standby differs from its point: %d contents, and not %d".formatted(found.size(), expected.size()));
+                "a promoted standby differs from its point: %d contents, and not %d"
+                    .formatted(found.size(), expected.size()));
           }
           world.coverage().count("backups: a standby was promoted and compared");
           return true;
@@ -129,6 +146,8 @@ final class StandbyAudit {
         .collect(
             Collectors.groupingBy(
                 it -> new Queue(it.type(), it.position().key()),
-                Collectors.mapping(it -> new Held(ByteBuffer.wrap(it.bytes()), it.parked()), Collectors.toList())));
+                Collectors.mapping(
+                    it -> new Held(ByteBuffer.wrap(it.bytes()), it.parked()),
+                    Collectors.toList())));
   }
 }

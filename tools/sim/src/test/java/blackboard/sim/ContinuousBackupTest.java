@@ -1,8 +1,5 @@
 package blackboard.sim;
 
-import blackboard.wire.control.Promotion;
-import blackboard.backup.Promoter;
-import blackboard.backup.Standby;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +9,9 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.backup.Follower;
 import blackboard.backup.Point;
+import blackboard.backup.Promoter;
 import blackboard.backup.Replay;
+import blackboard.backup.Standby;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
@@ -23,6 +22,7 @@ import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.snapshot.Differences;
 import blackboard.core.store.Store;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.control.Promotion;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -378,7 +378,14 @@ class ContinuousBackupTest {
   }
 
   private CompletableFuture<Point> standBy(SimTarget from) {
-    var wishes = new Restore.Wishes(Optional.of("standby"), OptionalInt.of(2), OptionalInt.empty(), Optional.empty(), false, caveats::add);
+    var wishes =
+        new Restore.Wishes(
+            Optional.of("standby"),
+            OptionalInt.of(2),
+            OptionalInt.empty(),
+            Optional.empty(),
+            false,
+            caveats::add);
     return Standby.run(client, from, wishes, script.clients.process, Runnable::run, _ -> {});
   }
 

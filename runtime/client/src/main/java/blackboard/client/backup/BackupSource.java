@@ -1,9 +1,9 @@
 package blackboard.client.backup;
 
 import blackboard.client.context.OpenSpace;
-import java.util.concurrent.CompletableFuture;
 import blackboard.wire.FormatLevel;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The parts of one backup, in their order. Its methods may block, and report damage as an {@link

@@ -129,7 +129,8 @@ public final class Exports {
   }
 
   private Reply page(Optional<Content.Cursor> after) {
-    return page(after,
+    return page(
+        after,
         IntStream.rangeClosed(0, Trees.typeOf(state.treeCount()))
             .filter(types::contains)
             .mapToObj(Trees::tuples)
@@ -303,17 +304,14 @@ public final class Exports {
     Arrival arrived = arrivalOf(type, row);
     Optional<Failure> failure = Optional.ofNullable(parked).map(Tuples.FAILURES::decode);
     bytes += parked == null ? 0 : parked.length;
-    return
-        new Content.Stored(
-            type,
-            placeOf(type, row),
-            row.bytes(),
-            failure.map(it -> new Content.Parked(it.rule(), it.error())),
-            arrived == null
-                ? OptionalLong.empty()
-                : OptionalLong.of(clockMillis - arrived.millis()),
-            Leases.stateOf(state, type, row),
-            arrived == null ? Arrival.NO_NUMBER : arrived.number());
+    return new Content.Stored(
+        type,
+        placeOf(type, row),
+        row.bytes(),
+        failure.map(it -> new Content.Parked(it.rule(), it.error())),
+        arrived == null ? OptionalLong.empty() : OptionalLong.of(clockMillis - arrived.millis()),
+        Leases.stateOf(state, type, row),
+        arrived == null ? Arrival.NO_NUMBER : arrived.number());
   }
 
   /** A merged bag's tuple that was on its way is the youngest. Parked ones date each other. */

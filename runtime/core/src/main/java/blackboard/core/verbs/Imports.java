@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.Position;
 import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
@@ -17,6 +16,7 @@ import blackboard.program.Layout;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Memo;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
@@ -59,7 +59,8 @@ final class Imports {
     context.store.put(Trees.META, Trees.META_PIECES, 0, context.newNumber(), bytes);
   }
 
-  static void removeAll(List<Content.Place> places, Context context, Phase phase, Surroundings node) {
+  static void removeAll(
+      List<Content.Place> places, Context context, Phase phase, Surroundings node) {
     int types = restoredLayout(phase, node).types().size();
     if (places.stream().anyMatch(it -> it.type() < 0 || it.type() >= types)) {
       throw Refusal.invalid("the backup's program has no such tuple type");

@@ -1,11 +1,10 @@
 package blackboard.node.data;
 
-import blackboard.wire.control.Promotion;
-import blackboard.backup.Promoter;
-import blackboard.backup.Standby;
-import blackboard.backup.Point;
 import blackboard.backup.Follower;
+import blackboard.backup.Point;
+import blackboard.backup.Promoter;
 import blackboard.backup.Replay;
+import blackboard.backup.Standby;
 import blackboard.backup.Target;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
@@ -16,6 +15,7 @@ import blackboard.node.command.ClusterOption;
 import blackboard.node.command.CommandException;
 import blackboard.node.command.SpaceOption;
 import blackboard.node.command.TimeSpan;
+import blackboard.wire.control.Promotion;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -167,7 +167,8 @@ public final class BackupCommands {
 
     @Option(
         names = "--follow",
-        description = "Be a standby: keep the new space up with a TARGET until 'blackboard promote'.")
+        description =
+            "Be a standby: keep the new space up with a TARGET until 'blackboard promote'.")
     private boolean follows;
 
     @Parameters(paramLabel = "FILE|TARGET", description = "From 'blackboard backup'.")
@@ -199,10 +200,18 @@ public final class BackupCommands {
     }
 
     private int standBy(Blackboard connection, Restore.Wishes wishes) throws IOException {
-      if (at != null) throw new CommandException("a standby has the newest state, so --follow takes no --at");
+      if (at != null)
+        throw new CommandException("a standby has the newest state, so --follow takes no --at");
       try (Target target = Target.open(place)) {
         Point promoted =
-            Futures.await(Standby.run(connection.client(), target, wishes, FILE_THREADS, FILE_THREADS, it -> report(command, Held.of(it, false))));
+            Futures.await(
+                Standby.run(
+                    connection.client(),
+                    target,
+                    wishes,
+                    FILE_THREADS,
+                    FILE_THREADS,
+                    it -> report(command, Held.of(it, false))));
         return report(command, Held.of(promoted, true));
       }
     }
@@ -230,16 +239,23 @@ public final class BackupCommands {
   }
 
   /** {@code blackboard promote}. */
-  @Command(name = "promote", description = "Has a standby catch up with its target, and serve. Stop the original first.")
+  @Command(
+      name = "promote",
+      description = "Has a standby catch up with its target, and serve. Stop the original first.")
   public static final class Promote implements Runnable {
     @Mixin private ClusterOption cluster;
 
     @Mixin private SpaceOption space;
 
-    @Option(names = "--force", description = "Serve the state that it has, without reading the target.")
+    @Option(
+        names = "--force",
+        description = "Serve the state that it has, without reading the target.")
     private boolean force;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        description = "How long to wait. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 60;
 
     @Spec private CommandSpec command;
@@ -248,7 +264,8 @@ public final class BackupCommands {
     public void run() {
       try (Blackboard connection = cluster.connect()) {
         Promotion how = force ? Promotion.AS_IT_IS : Promotion.CAUGHT_UP;
-        Futures.await(Promoter.promote(connection.client(), space.name(), how, timeoutSeconds * 1000L));
+        Futures.await(
+            Promoter.promote(connection.client(), space.name(), how, timeoutSeconds * 1000L));
         command.commandLine().getOut().println(space.name() + " serves");
       }
     }

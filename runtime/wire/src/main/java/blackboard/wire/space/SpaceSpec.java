@@ -83,7 +83,17 @@ public record SpaceSpec(
   }
 
   public SpaceSpec untraced() {
-    return new SpaceSpec(id, name, partitions, false, firstVersion, revision, program, layout, pausedRules, passesPausedTimers);
+    return new SpaceSpec(
+        id,
+        name,
+        partitions,
+        false,
+        firstVersion,
+        revision,
+        program,
+        layout,
+        pausedRules,
+        passesPausedTimers);
   }
 
   public Pauses pauses() {
