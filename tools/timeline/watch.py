@@ -103,7 +103,9 @@ def main() -> None:
     parser.add_argument("--ask", type=host_and_port, metavar="HOST:PORT")
     options = parser.parse_args()
     options.folder.mkdir(parents=True, exist_ok=True)
-    lines = collections.deque([f"{options.name} {len(os.sched_getaffinity(0))}"])
+    samples = options.folder / "machine.samples"
+    heading = f"{options.name} {len(os.sched_getaffinity(0))}"
+    lines = collections.deque([] if samples.exists() else [heading])
 
     def note(kind: str, *figures: object) -> None:
         lines.append(" ".join(map(str, (kind, micros(), *figures))))
@@ -118,7 +120,7 @@ def main() -> None:
         start(ask, link, options.ask)
         start(hear, link, note)
     threads: dict[str, tuple[int, int]] = {}
-    with open(options.folder / "machine.samples", "w") as out:
+    with open(samples, "a") as out:
         for turn in itertools.count():
             note("machine", *processor(), *network(), disk_bytes())
             if turn % SAMPLES_PER_THREAD_READING == 0:

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -29,21 +30,40 @@ public final class JvmFlags {
    */
   private static final long AMPLE_HEAP_BYTES = 2560L << 20;
 
+  private static final String SHARE = "BLACKBOARD_NODE_MIB";
+
   private static final Pattern MAX_HEAP = Pattern.compile("-Xmx(\\d{1,15})([kKmMgGtT]?)");
 
   private JvmFlags() {}
 
-  /** Prints the flags for a node that has this machine to itself, for the launcher. */
+  /** Prints a node's flags for the launcher. */
   public static void main(String[] args) {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    try {
+      int cores = Runtime.getRuntime().availableProcessors();
+      System.out.println(String.join(" ", onMachine(machineBytes, cores, System.getenv())));
+    } catch (IllegalArgumentException refusal) {
+      System.err.println("blackboard: " + refusal.getMessage());
+      System.exit(2);
+    }
+  }
+
+  /** A node has the machine to itself, unless it is given a share of the memory. */
+  static List<String> onMachine(long machineBytes, int cores, Map<String, String> environment) {
     // The rest is for the page cache, through which the log is written and read back.
-    List<String> flags =
-        forOnlyNode(
-            machineBytes * 3 / 4,
-            Runtime.getRuntime().availableProcessors(),
-            System.getenv().getOrDefault("BLACKBOARD_JAVA_OPTS", ""));
-    System.out.println(String.join(" ", flags));
+    long usableBytes = machineBytes * 3 / 4;
+    String usersOptions = environment.getOrDefault("BLACKBOARD_JAVA_OPTS", "");
+    String share = environment.getOrDefault(SHARE, "");
+    if (share.isEmpty()) {
+      return forOnlyNode(usableBytes, cores, usersOptions);
+    }
+    if (!share.matches("[1-9]\\d{0,8}")) {
+      throw new IllegalArgumentException(
+          "%s must be a number of MiB, such as 1024, not '%s'".formatted(SHARE, share));
+    }
+    long bytes = Long.parseLong(share) << 20;
+    return forNode(bytes, (int) Math.min(cores, Math.ceilDiv(cores * bytes, usableBytes)), usersOptions);
   }
 
   /**
