@@ -6,3 +6,5 @@
 
 1. At 40,000 updates and 50,000 lookups a second, where does a run's time go?
 2. What do the mesh and the control group cost then, and what do deaths, joins and drains add to the tails?
+
+3. The first attempt collapsed in handshakes before its load began. Does the mesh now outlast the deploy?

@@ -28,7 +28,7 @@ from pathlib import Path
 WATCH = Path(__file__).parent / "timeline" / "watch.py"
 RETRY_SECONDS = 5
 START_SECONDS = 1
-SERVING = re.compile(r"^ *\d+ +(?:up|slow) ", re.MULTILINE)
+MEMBER = re.compile(r"^ *\d+ +[a-z]+ .*:\d+ ", re.MULTILINE)
 
 # Each port is so far above --port. A machine's further nodes follow the first.
 HTTP, SERVICE, PEER, DRIVER, CLOCK, NODE = range(6)
@@ -108,22 +108,24 @@ class Part:
         while not self.ask_cluster("create"):
             time.sleep(RETRY_SECONDS)
 
-    def await_nodes(self) -> None:
-        """A space is placed on the nodes that are there when it is made."""
+    def await_nodes(self, wanted: int) -> None:
+        """A space is placed on the nodes that are there when it is made.
+
+        Each look costs every node a handshake, so looks at many nodes are rare.
+        """
         status = self.notes / "status.log"
-        wanted = len(self.options.nodes) * self.options.per_machine
         while True:
             status.write_text("")
             self.ask_cluster("status")
-            if len(SERVING.findall(status.read_text())) >= wanted:
+            if len(MEMBER.findall(status.read_text())) >= wanted:
                 return
-            time.sleep(RETRY_SECONDS)
+            time.sleep(RETRY_SECONDS + wanted / 100)
 
     def load(self, part: int) -> None:
         graph, folder, heap = self.options.graph, self.options.work / "graph", self.options.heap
         flags = ["--graph", graph, "--seed", self.seed, "--updates", 0, "--lookups", 0]
         self.run("load", heap, "meridian", "generate", "--out", folder, *flags)
-        self.await_nodes()
+        self.await_nodes(len(self.options.nodes) * self.options.per_machine if part == 1 else 1)
         flags = ["--cluster", self.cluster, "--origins", folder / "origins.csv"]
         flags += ["--part", f"{part}/{self.options.loaders}", *shlex.split(self.options.load)]
         if not self.run("load", heap, "meridian", "load", graph, *flags):

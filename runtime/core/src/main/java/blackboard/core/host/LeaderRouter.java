@@ -131,7 +131,10 @@ final class LeaderRouter {
   }
 
   private boolean isFitToRelay(int node) {
-    return links.isLively(node) && !links.vitalsOf(node).limps() && !isStopping.test(node);
+    // Under overload many limp in turn, and to go round each would open a link to every node.
+    return links.isLively(node)
+        && (!links.vitalsOf(node).limps() || links.isSwamped())
+        && !isStopping.test(node);
   }
 
   /** How many posts have come from other nodes. */

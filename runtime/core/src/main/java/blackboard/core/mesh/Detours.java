@@ -44,6 +44,9 @@ public final class Detours {
 
     /** The nodes with which there is a link already. */
     Set<Integer> linked();
+
+    /** Whether links are failing because the cluster is overloaded. */
+    boolean isSwamped();
   }
 
   private static final class Way {
@@ -177,8 +180,15 @@ public final class Detours {
     ways.entrySet()
         .removeIf(entry ->
             direct.reachable(entry.getKey()) || tick - entry.getValue().wantedTick > SOUGHT_TICKS);
-    List.copyOf(ways.keySet()).forEach(node -> seek(node, way(node), millis));
+    List<Integer> sought = List.copyOf(ways.keySet());
+    for (int i = 0; i < sought.size(); i++) {
+      Way way = way(sought.get(i));
+      if (isOpen(way) || !direct.isSwamped() || i == tick % sought.size()) {
+        seek(sought.get(i), way, millis);
+      }
+    }
     if (peers.isLargeCluster()
+        && !direct.isSwamped()
         && tick - used.tick() <= TRUSTED_TICKS
         && tick - toldTick >= TELL_TICKS) {
       toldTick = tick;
@@ -196,7 +206,7 @@ public final class Detours {
   /**
    * In a large cluster no link is opened for a detour at first, or every node would dial each one
    * that dies. But one that stays up in the map is alive, and is worth the new links. So is a known
-   * bridge, since only that one dials.
+   * bridge, since only that one dials. But under overload every node would seem to be one.
    */
   private void seek(int node, Way way, int millis) {
     if (isOpen(way)) {
@@ -216,7 +226,9 @@ public final class Detours {
             .map(Lead::node)
             .distinct()
             .toList();
-    reachable(bridges).forEach(through -> knock(node, through, new Knock(false, true)));
+    if (!direct.isSwamped()) {
+      reachable(bridges).forEach(through -> knock(node, through, new Knock(false, true)));
+    }
     boolean insists = way.fruitlessMillis > INSIST_AFTER_MILLIS && peers.isUp(node);
     tryNext(node, way, direct.linked(), insists ? 1 : TRIES_PER_TICK, insists);
     if (insists) {

@@ -103,6 +103,7 @@ final class Link implements Network.Receiver {
 
   private final RoundTrips roundTrips = new RoundTrips();
   private final RecentCount lostBeats = new RecentCount();
+  private final RecentCount falseAlarms = new RecentCount();
   private Vitals vitals = Vitals.UNKNOWN;
 
   Link(int node, Links links, Limits limits, Rhythm rhythm) {
@@ -156,6 +157,11 @@ final class Link implements Network.Receiver {
 
   boolean isOpening() {
     return outbound != null && !welcomed && !down;
+  }
+
+  /** Whether a handshake is under way, however long it has taken. */
+  boolean isDialling() {
+    return outbound != null && !welcomed;
   }
 
   /** For how long it has been opening, or 0. */
@@ -294,8 +300,13 @@ final class Link implements Network.Receiver {
   }
 
   void dialAgain() {
-    if (outbound == null && !retired) {
+    if (outbound != null || retired) {
+      return;
+    }
+    if (links.mayDialAgain(node)) {
       connect();
+    } else {
+      links.schedule(MAX_RETRY_MILLIS, this::dialAgain);
     }
   }
 
@@ -342,6 +353,7 @@ final class Link implements Network.Receiver {
     hiccups.pass(millis);
     delivery.tick(millis);
     lostBeats.tick(millis);
+    falseAlarms.tick(millis);
     sinceBeatMillis += millis;
     // A tick that has just become longer must not break the last promise.
     int waitedMillis = sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
@@ -491,6 +503,10 @@ final class Link implements Network.Receiver {
     vitals = beat.vitals();
     if (beat.echoNanos() != 0) {
       roundTrips.add(links.nanos() - beat.echoNanos(), rhythm.wasHeldUp(links.nanos()));
+    }
+    if (deaf && falseAlarms.count() == 0) {
+      falseAlarms.add();
+      rhythm.noteFalseAlarm();
     }
     setDeaf(false);
     if (!beat.full().equals(full)) {
