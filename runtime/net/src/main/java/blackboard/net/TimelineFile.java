@@ -5,6 +5,7 @@ import com.sun.management.GarbageCollectionNotificationInfo;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public final class TimelineFile implements Timeline {
 
   private record Line(String kind, Instant at, long[] figures) {}
 
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final BlockingQueue<Line> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
   private final AtomicLong lost = new AtomicLong();
   private final Writer out;
@@ -121,6 +123,6 @@ public final class TimelineFile implements Timeline {
 
   @Override
   public long threadNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return threads.getCurrentThreadCpuTime();
   }
 }

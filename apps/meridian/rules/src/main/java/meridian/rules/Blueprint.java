@@ -30,13 +30,15 @@ public record Blueprint(List<Integer> shares, boolean inPlace, int localLevel, i
 
   public static final int MOST_TIERS = 8;
 
+  /** With so many tiers, it is their chain that limits both freshness and the rate. */
+  public static final int LONG_CHAIN_TIERS = 6;
+
   /** With its run, a row then shows within 0.8 s, and sooner under a light load. */
   private static final Duration PACE = Duration.ofMillis(400);
 
-  /** A run through so many tiers takes half a second, which leaves less time to wait for one. */
-  private static final Duration TALL_PACE = Duration.ofMillis(125);
+  /** A run through a long chain takes half a second, which leaves less time to wait for one. */
+  private static final Duration LONG_CHAIN_PACE = Duration.ofMillis(125);
 
-  private static final int LEAST_TALL_PAIRED_TIERS = 6;
   private static final int LEVELS = Names.MAX_LEVEL + 1;
 
   /**
@@ -97,11 +99,11 @@ public record Blueprint(List<Integer> shares, boolean inPlace, int localLevel, i
   }
 
   boolean isTall() {
-    return tiers() >= (isPaired() ? LEAST_TALL_PAIRED_TIERS : MOST_TIERS);
+    return tiers() >= (isPaired() ? LONG_CHAIN_TIERS : MOST_TIERS);
   }
 
   Duration pace() {
-    return isTall() ? TALL_PACE : PACE;
+    return tiers() >= LONG_CHAIN_TIERS ? LONG_CHAIN_PACE : PACE;
   }
 
   /** The tier of the cells of a level. A loader must place them in its stretch of keys. */

@@ -10,7 +10,8 @@ import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Finds out whether this node limps, by comparing its links, disk and processor with those of its
@@ -25,12 +26,18 @@ final class Checkup {
    */
   private static final int BUSY_PERCENT = 70;
 
+  /** Leads that take so many thousandths of a core are light. */
+  private static final int LIGHT_WORK = 100;
+
+  /** A smaller loss makes light leads later by tens of milliseconds at most. */
+  private static final int BEARABLE_STOLEN_PERCENT = 45;
+
   private final Loop loop;
   private final Links links;
   private final Storage storage;
   private final Account memory;
   private final Owner owner;
-  private final IntSupplier busyLeads;
+  private final Supplier<IntStream> workOfLeads;
   private final Limp limp = new Limp();
   private final Durations syncs = new Durations();
   private boolean wasStarved;
@@ -44,8 +51,8 @@ final class Checkup {
   private int loadedReplicas;
 
   Checkup(
-      Loop loop, Links links, Storage storage, Account memory, Owner owner, IntSupplier busyLeads) {
-    this.busyLeads = busyLeads;
+      Loop loop, Links links, Storage storage, Account memory, Owner owner, Supplier<IntStream> workOfLeads) {
+    this.workOfLeads = workOfLeads;
     this.memory = memory;
     this.loop = loop;
     this.links = links;
@@ -117,6 +124,17 @@ final class Checkup {
     }
   }
 
+  /**
+   * In a large cluster some machine is always losing time, and each lead that moves holds a whole
+   * run up for longer than a light one's loss would (journal/a-thousand-nodes-at-full-load.md).
+   */
+  private boolean bears(int stolenPercent) {
+    return owner.isLargeCluster()
+        && ailment().isEmpty()
+        && stolenPercent < BEARABLE_STOLEN_PERCENT
+        && workOfLeads.get().sum() < LIGHT_WORK;
+  }
+
   private void examine() {
     List<Links.Partner> partners = links.takePartners();
     Processor processor = owner.processor(periodMillis());
@@ -132,9 +150,10 @@ final class Checkup {
     int stolen = tellsOfTheft ? processor.stolenPercent() : 0;
     boolean busy = 100 * processor.busyPercent() >= BUSY_PERCENT * (100 - stolen);
     Optional<String> before = ailment();
+    int felt = bears(stolen) ? 0 : stolen;
     var comparison =
         new Comparison(
-            new Vitals(roundTrip, sync, stretch, false, false, stolen, 0, 0), busy, partners);
+            new Vitals(roundTrip, sync, stretch, false, false, felt, 0, 0), busy, partners);
     links.noteSharedStretch(Math.min(processor.stretchPercent(), comparison.usualStretchPercent()));
     limp.note(comparison.symptom(), comparison.isHalfwayToASymptom());
     if (before.isPresent() != ailment().isPresent()) {
@@ -160,7 +179,7 @@ final class Checkup {
             ailment().isPresent(),
             takesLeads,
             stolen,
-            tellsOfTheft ? busyLeads.getAsInt() : 0,
+            tellsOfTheft ? (int) workOfLeads.get().filter(work -> work != 0).count() : 0,
             tellsOfTheft ? owner.cores() : 0));
   }
 }

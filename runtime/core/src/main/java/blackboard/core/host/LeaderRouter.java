@@ -119,22 +119,29 @@ final class LeaderRouter {
     }
   }
 
-  /** The best relay to a node, or else the node itself. */
+  /**
+   * The best relay to a node, or else the node itself. A relay that limps is still quicker than a
+   * handshake, and where many limp in turn, going round them would open a link to every node.
+   */
   private int firstHop(int node) {
+    int relay = bestRelay(node, it -> !links.vitalsOf(it).limps());
+    if (relay == 0 && !links.isOpen(node)) {
+      relay = bestRelay(node, links::isOpen);
+    }
+    return relay == 0 ? node : relay;
+  }
+
+  private int bestRelay(int node, IntPredicate isFit) {
     int chosen = 0;
     for (int relay : owner.relays(node)) {
-      if (isFitToRelay(relay) && (chosen == 0 || (!links.isOpen(chosen) && links.isOpen(relay)))) {
+      if (isFit.test(relay)
+          && links.isLively(relay)
+          && !isStopping.test(relay)
+          && (chosen == 0 || (!links.isOpen(chosen) && links.isOpen(relay)))) {
         chosen = relay;
       }
     }
-    return chosen == 0 ? node : chosen;
-  }
-
-  private boolean isFitToRelay(int node) {
-    // Under overload many limp in turn, and to go round each would open a link to every node.
-    return links.isLively(node)
-        && (!links.vitalsOf(node).limps() || links.isSwamped())
-        && !isStopping.test(node);
+    return chosen;
   }
 
   /** How many posts have come from other nodes. */

@@ -71,6 +71,7 @@ public final class RuleCounters {
       saved.putAll(SAVED.decode(bytes).rules());
       firedInAll = saved.values().stream().mapToLong(Counts::fired).sum();
     }
+    firedInAll = saved.values().stream().mapToLong(Counts::fired).sum();
     for (RuleDef rule : schema.rules()) {
       Counts counts = saved.getOrDefault(rule.name(), new Counts(0, 0));
       fired[rule.index()] = counts.fired();
