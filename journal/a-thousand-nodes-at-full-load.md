@@ -8,3 +8,4 @@
 2. What do the mesh and the control group cost then, and what do deaths, joins and drains add to the tails?
 
 3. The first attempt collapsed in handshakes before its load began. Does the mesh now outlast the deploy?
+4. The second was spoilt by leads that moved to cold nodes. With light leads left where they are, followers that practise and one door, do ten minutes of churn keep the limits?

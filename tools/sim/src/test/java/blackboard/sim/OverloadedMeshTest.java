@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 class OverloadedMeshTest {
   private static final int NODES = 100;
   private static final int MOST_MESHED_NODES = 8;
-  private static final int MOST_DIALS_PER_NODE = 10;
+
+  /** As many as a node has links. With unchecked detours it makes 51. */
+  private static final int MOST_DIALS_PER_NODE = 18;
 
   @Test
   void falseAlarmsOpenFewLinks() {
@@ -33,7 +35,6 @@ class OverloadedMeshTest {
       }
       script.runFor(200 * MILLIS);
     }
-    System.out.println("DIALS " + (script.world.network().dialCount() - before));
     assertThat(script.world.network().dialCount() - before).isLessThan(NODES * MOST_DIALS_PER_NODE);
     script.finish();
   }
