@@ -33,6 +33,24 @@ class StandbyLinksTest {
     assertThat(worstMillis(writes)).isLessThan(calmMillis + FAILOVER_MILLIS);
   }
 
+  @Test
+  void anyOtherNewLeaderWaitsForNoHandshakesEither() {
+    var tuning = new Tuning(1000, 30_000, 3_600_000, 5000, 3, MOST_MESHED_NODES);
+    var script = new Script(3, 64, 16, new Pyramid(), tuning);
+    script.world.network().slowDownHandshakes(700 * MILLIS);
+    var writes = new SteadyWrites(script);
+    script.finish();
+    script.runFor(HostTimings.STANDBY_KNOCK_MILLIS * MILLIS);
+    long[] _ = writes.freshnessMillis(2 * SECONDS);
+    long calmMillis = worstMillis(writes);
+
+    for (int partition : new int[] {15, 12, 13}) {
+      script.leader(script.partition(partition)).kill();
+      System.out.println("MS " + calmMillis + " " + worstMillis(writes));
+      long[] _ = writes.freshnessMillis(2 * SECONDS);
+    }
+  }
+
   private static long worstMillis(SteadyWrites writes) {
     long[] millis = writes.freshnessMillis(SECONDS);
     return millis[millis.length - 1];

@@ -84,9 +84,7 @@ final class LeaderRouter {
             : otherReplica(post.to(), post.hops() + misses.getOrDefault(post.to(), 0));
     if (next != 0 && post.hops() < MAX_HOPS) {
       Post onward = post.onward();
-      // A later hop is relayed only to save a handshake, so that it can get round a cut link.
-      if (post.lingerMillis() != Leadership.DIRECT
-          && (post.hops() == 0 || !links.linked().contains(next))) {
+      if (isRelayed(post, next)) {
         dispatch(next, onward);
         copyIfSlowToOpen(firstHop(next), next, onward);
       } else {
@@ -94,6 +92,19 @@ final class LeaderRouter {
         copyIfSlowToOpen(next, next, onward);
       }
     }
+  }
+
+  /** A later hop, or a prompt post, is relayed only to save a handshake. */
+  private boolean isRelayed(Post post, int node) {
+    if (post.lingerMillis() != Leadership.DIRECT) {
+      // On a link that has failed, it can get round a cut.
+      return post.hops() == 0 || !links.linked().contains(node);
+    }
+    // The links that it will need again are opened by StandbyLinks, if the node has any.
+    return !Boolean.getBoolean("old") && !links.isOpen(node)
+        && links.reachable(node)
+        && !links.isCrowded()
+        && links.isOpen(firstHop(node));
   }
 
   /**
