@@ -44,9 +44,9 @@ class StandbyLinksTest {
     long[] _ = writes.freshnessMillis(2 * SECONDS);
     long calmMillis = worstMillis(writes);
 
-    for (int partition : new int[] {15, 12, 13}) {
+    for (int partition : new int[] {15, 12}) {
       script.leader(script.partition(partition)).kill();
-      System.out.println("MS " + calmMillis + " " + worstMillis(writes));
+      assertThat(worstMillis(writes)).isLessThan(calmMillis + FAILOVER_MILLIS);
       long[] _ = writes.freshnessMillis(2 * SECONDS);
     }
   }

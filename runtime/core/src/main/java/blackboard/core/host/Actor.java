@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.machine.Urgency;
 import blackboard.core.machine.Machine;
 import blackboard.core.mesh.Loop;
 import java.util.ArrayDeque;
@@ -61,6 +62,8 @@ final class Actor {
   /** Other threads only ask whether there is one. */
   private volatile @Nullable Tenure tenure;
 
+  private volatile boolean isElected;
+
   /** {@code endImages} runs on the loop thread, again and again, while the machine awaits one. */
   Actor(Facilities shared, int space, Machine machine, Runnable endImages) {
     this.endImages = endImages;
@@ -68,12 +71,21 @@ final class Actor {
     threads = shared.threads();
     waitingBytes = shared.waitingBytes();
     this.machine = machine;
-    turn = new WorkerTurn(space, machine::isUrgent, loop.stopOnFailure(this::takeTurn));
+    turn = new WorkerTurn(space, this::urgency, loop.stopOnFailure(this::takeTurn));
     handOverLater =
         () -> {
           handOverDue = false;
           deliverGathered();
         };
+  }
+
+  private Urgency urgency() {
+    return isElected && !hasTakenLead() ? Urgency.FIRST : machine.urgency();
+  }
+
+  /** Its group stands still from an election until the machine has got through its mailbox. */
+  void setElected(boolean elected) {
+    isElected = elected;
   }
 
   /** Adds a job, which the machine sees after the next {@link #flush}. */

@@ -101,7 +101,7 @@ final class LeaderRouter {
       return post.hops() == 0 || !links.linked().contains(node);
     }
     // The links that it will need again are opened by StandbyLinks, if the node has any.
-    return !Boolean.getBoolean("old") && !links.isOpen(node)
+    return !links.isOpen(node)
         && links.reachable(node)
         && !links.isCrowded()
         && links.isOpen(firstHop(node));

@@ -326,6 +326,7 @@ final class Replica implements Environment {
     unweighed.applied(feed.index());
     feed.giveBackOnceApplied(unapplied.takeUpTo(feed.index()));
     gate.review();
+    actor.setElected(leads());
     actor.flush();
     report();
   }

@@ -47,9 +47,9 @@ public interface Machine {
    */
   long step();
 
-  /** Whether its steps hold up its whole space more than others' do. Any thread may ask. */
-  default boolean isUrgent() {
-    return false;
+  /** How much its steps hold up its whole space. Any thread may ask. */
+  default Urgency urgency() {
+    return Urgency.ROUTINE;
   }
 
   /** The groups that report straight to this one's leader. Any thread may ask. */

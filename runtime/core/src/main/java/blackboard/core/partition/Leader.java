@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.machine.Urgency;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
@@ -586,9 +587,22 @@ final class Leader {
     return report.inspection();
   }
 
-  /** Later tiers work on older runs than the first, and the coordinator is on every run's path. */
-  boolean isUrgent() {
-    return parts.isInRuns() && (context.tier > 0 || context.partition == 0);
+  /**
+   * Most of a run's work is in the widest tier. Narrower ones before it take clients' writes, those
+   * after it have older runs, and the coordinator is on every run's path.
+   */
+  Urgency urgency() {
+    if (!parts.isInRuns()) {
+      return Urgency.ROUTINE;
+    }
+    boolean isNarrow = false;
+    for (int tier = 0; tier < context.table.tiers(); tier++) {
+      isNarrow |= context.table.size(tier) > context.table.size(context.tier);
+    }
+    if (isNarrow || context.partition == 0) {
+      return Urgency.FIRST;
+    }
+    return context.tier > 0 ? Urgency.SOON : Urgency.ROUTINE;
   }
 
   long clockMillis() {

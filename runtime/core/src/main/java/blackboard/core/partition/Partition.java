@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.machine.Urgency;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.IndexCensus;
@@ -114,7 +115,7 @@ public final class Partition implements Machine {
   private volatile @Nullable OldestTuples oldest;
   private @Nullable Schema weighed;
   private @Nullable TupleOverheads weights;
-  private volatile boolean urgent;
+  private volatile Urgency urgency = Urgency.ROUTINE;
   private volatile PartitionTable table;
   private volatile long nextTimerMillis = Long.MAX_VALUE;
   private volatile int revision;
@@ -386,7 +387,7 @@ public final class Partition implements Machine {
   @Override
   public long step() {
     long dueMillis = term == null ? practice.step() : stepTerm(term);
-    urgent = leader != null && leader.isUrgent();
+    urgency = leader == null ? Urgency.ROUTINE : leader.urgency();
     nextTimerMillis = leader == null ? Long.MAX_VALUE : leader.nextTimerOnNodesClock();
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
@@ -476,8 +477,8 @@ public final class Partition implements Machine {
   }
 
   @Override
-  public boolean isUrgent() {
-    return urgent;
+  public Urgency urgency() {
+    return urgency;
   }
 
   /** Settles the account: once for a batch, or for a burst of entries. */

@@ -1,5 +1,7 @@
 package blackboard.node.process;
 
+import org.jspecify.annotations.Nullable;
+import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,30 +23,72 @@ final class FairQueue {
       return spaceOf(job);
     }
 
+    Urgency urgency() {
+      return job instanceof WorkerTurn turn ? turn.urgency().get() : Urgency.ROUTINE;
+    }
+
     boolean isUrgent() {
-      return job instanceof WorkerTurn turn && turn.urgent().getAsBoolean();
+      return urgency() != Urgency.ROUTINE;
     }
   }
 
   /** After so many urgent jobs another has its turn, so that an endless rule stops no write. */
   private static final int MOST_URGENT_IN_A_ROW = 4;
 
-  static final class Lane {
+  /** The jobs of one urgency, ahead of all that are less urgent. */
+  private static final class Rank {
     private final ArrayDeque<Waiting> jobs = new ArrayDeque<>();
-    private final ArrayDeque<Waiting> urgentJobs = new ArrayDeque<>();
-    private final AtomicLong usedNanos = new AtomicLong();
-    private int urgentInARow;
+    private final @Nullable Rank lower;
+    private int inARow;
 
-    private boolean isEmpty() {
-      return jobs.isEmpty() && urgentJobs.isEmpty();
+    Rank(int ranksBelow) {
+      lower = ranksBelow == 0 ? null : new Rank(ranksBelow - 1);
     }
 
-    private boolean isUrgentNext() {
-      return jobs.isEmpty() || (!urgentJobs.isEmpty() && urgentInARow < MOST_URGENT_IN_A_ROW);
+    void add(Waiting job, int ranksDown) {
+      if (lower == null || ranksDown == 0) {
+        jobs.add(job);
+      } else {
+        lower.add(job, ranksDown - 1);
+      }
+    }
+
+    boolean isEmpty() {
+      return jobs.isEmpty() && (lower == null || lower.isEmpty());
+    }
+
+    Waiting next() {
+      return lower != null && !lower.isEmpty() && hasHadItsTurn() ? lower.next() : jobs.element();
+    }
+
+    Waiting remove() {
+      if (lower == null || lower.isEmpty()) {
+        inARow = 0;
+        return jobs.remove();
+      }
+      if (hasHadItsTurn()) {
+        inARow = 0;
+        return lower.remove();
+      }
+      inARow++;
+      return jobs.remove();
+    }
+
+    private boolean hasHadItsTurn() {
+      return jobs.isEmpty() || inARow >= MOST_URGENT_IN_A_ROW;
+    }
+  }
+
+  static final class Lane {
+    private final Rank jobs = new Rank(Urgency.values().length - 1);
+    private final AtomicLong usedNanos = new AtomicLong();
+
+    private boolean isEmpty() {
+      return jobs.isEmpty();
     }
 
     private Waiting next() {
-      return (isUrgentNext() ? urgentJobs : jobs).element();
+      return jobs.next();
     }
 
     /** Any thread may call this, without the lock. */
@@ -82,7 +126,7 @@ final class FairQueue {
       job.lane.usedNanos.accumulateAndGet(levelNanos, Math::max);
       waiting.add(job.lane);
     }
-    (job.isUrgent() ? job.lane.urgentJobs : job.lane.jobs).add(job);
+    job.lane.jobs.add(job, job.urgency().compareTo(Urgency.FIRST));
   }
 
   boolean isEmpty() {
@@ -113,9 +157,7 @@ final class FairQueue {
 
   private Waiting removeFrom(Lane lane) {
     levelNanos = Math.max(levelNanos, lane.usedNanos.get());
-    boolean urgent = lane.isUrgentNext();
-    Waiting job = (urgent ? lane.urgentJobs : lane.jobs).remove();
-    lane.urgentInARow = urgent && !lane.jobs.isEmpty() ? lane.urgentInARow + 1 : 0;
+    Waiting job = lane.jobs.remove();
     if (lane.isEmpty()) {
       waiting.remove(lane);
     }

@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
 import blackboard.node.process.FairQueue.Waiting;
 import blackboard.program.budget.Budget;
@@ -171,7 +172,7 @@ final class Pool implements Executor {
         return;
       }
       var waiting =
-          new Waiting(new WorkerTurn(space, () -> false, job), jobs.lane(space), System.nanoTime());
+          new Waiting(new WorkerTurn(space, () -> Urgency.ROUTINE, job), jobs.lane(space), System.nanoTime());
       chosen = idle.pollLast();
       if (chosen == null) {
         jobs.add(waiting);

@@ -2,6 +2,8 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
 import blackboard.node.process.FairQueue.Waiting;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class FairQueueTest {
   @Test
   void urgentTurnsGoFirstWithoutStarvingTheRest() {
     add(1, 1);
-    queue.add(new Waiting(new WorkerTurn(1, () -> true, () -> {}), queue.lane(1), 0));
+    queue.add(new Waiting(new WorkerTurn(1, () -> Urgency.SOON, () -> {}), queue.lane(1), 0));
     var order = new StringBuilder();
     for (int i = 0; i < 10; i++) {
       Waiting next = queue.remove();
@@ -39,9 +41,23 @@ class FairQueueTest {
     assertThat(order).hasToString("!!!!.!!!!.");
   }
 
+  @Test
+  void theMostUrgentTurnPassesAllOthers() {
+    for (Urgency urgency : List.of(Urgency.ROUTINE, Urgency.SOON, Urgency.SOON, Urgency.FIRST)) {
+      queue.add(new Waiting(new WorkerTurn(1, () -> urgency, () -> {}), queue.lane(1), 0));
+    }
+    var order = new StringBuilder();
+    for (int i = 0; i < 25; i++) {
+      Waiting next = queue.remove();
+      order.append(next.urgency().name().charAt(0));
+      queue.add(next);
+    }
+    assertThat(order).hasToString("FFFFS".repeat(4) + "FFFFR");
+  }
+
   private void add(int space, int turns) {
     for (int i = 0; i < turns; i++) {
-      queue.add(new Waiting(new WorkerTurn(space, () -> false, () -> {}), queue.lane(space), 0));
+      queue.add(new Waiting(new WorkerTurn(space, () -> Urgency.ROUTINE, () -> {}), queue.lane(space), 0));
     }
   }
 

@@ -2,15 +2,26 @@ package blackboard.node.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JvmFlagsTest {
+  @Test
+  void aNodeWithAShareOfTheMemoryTakesThatShareOfTheCores() {
+    assertThat(JvmFlags.onMachine(32L << 30, 8, Map.of("BLACKBOARD_NODE_MIB", "6144")))
+        .contains("-XX:ActiveProcessorCount=2", "-Xmx5610m");
+    assertThatThrownBy(() -> JvmFlags.onMachine(32L << 30, 8, Map.of("BLACKBOARD_NODE_MIB", "6g")))
+        .hasMessageContaining("a number of MiB");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "65536, -Xmx500m",

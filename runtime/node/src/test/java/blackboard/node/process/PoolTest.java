@@ -2,6 +2,7 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
 import blackboard.program.parts.Crew;
 import java.util.ArrayList;
@@ -113,13 +114,13 @@ class PoolTest {
           started.incrementAndGet();
           release.acquireUninterruptibly();
         };
-    IntStream.range(0, 5).forEach(_ -> pool.execute(new WorkerTurn(1, () -> false, holding)));
+    IntStream.range(0, 5).forEach(_ -> pool.execute(new WorkerTurn(1, () -> Urgency.ROUTINE, holding)));
     while (started.get() < 2) {
       Thread.sleep(10);
     }
     CountDownLatch others = new CountDownLatch(3);
     IntStream.range(0, 3)
-        .forEach(_ -> pool.execute(new WorkerTurn(2, () -> false, others::countDown)));
+        .forEach(_ -> pool.execute(new WorkerTurn(2, () -> Urgency.ROUTINE, others::countDown)));
     while (!others.await(100, TimeUnit.MILLISECONDS)) {
       pool.relieve();
     }

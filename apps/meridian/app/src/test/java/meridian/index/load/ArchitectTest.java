@@ -30,6 +30,7 @@ class ArchitectTest {
     "20000000, 12, 3, 1 7 2 2",
     "17400000, 33, 3, 2 24 5 2",
     "5000000, 64, 1, 4 42 11 5 2",
+    "17400000, 256, 1, 2 169 46 23 11 5",
     "790000000, 256, 5, 2 175 40 20 10 5 2 2"
   })
   void theSubtreesGetMostPartitions(int vertices, int partitions, int localLevel, String sizes) {
