@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Does one machine's part of the main job on many machines. Run it on each, with the same lists.
 
-  start    starts what the lists give this machine, unless it runs. Each part waits for those it needs.
+  start    starts what the lists give this machine and is not running. Parts wait for each other.
   churn    from now on, kills, adds and drains nodes here whenever it is this machine's turn.
   pack     compresses what the machine has noted so far into OUT, for timeline/table.py.
   stop     ends what those began here.
@@ -135,7 +135,14 @@ class Part:
         options, place = self.options, self.options.services.index(self.me)
         if place < options.loaders and not (self.notes / "serve.log").exists():
             self.load(place + 1)
-        flags = ["--cluster", self.cluster, "--host", options.bind, "--port", options.port + SERVICE]
+        flags = [
+            "--cluster",
+            self.cluster,
+            "--host",
+            options.bind,
+            "--port",
+            options.port + SERVICE,
+        ]
         if options.regions > 1:
             flags += ["--advertise", self.me, "--peer-port", options.port + PEER]
             flags += ["--region", f"{place % options.regions + 1}/{options.regions}"]
