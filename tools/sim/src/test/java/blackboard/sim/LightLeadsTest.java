@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class LightLeadsTest {
   @Test
   void theyStayAtANodeThatLosesAQuarterOfItsTime() {
-    var script = new Script(3, 12, 12, new Pyramid(), new Tuning(1000, 30_000, 3_600_000, 5000, 3, 8));
+    var script =
+        new Script(3, 12, 12, new Pyramid(), new Tuning(1000, 30_000, 3_600_000, 5000, 3, 8));
     var writes = new SteadyWrites(script);
     long[] _ = writes.freshnessMillis(15 * SECONDS);
     SimNode victim = script.leader(script.partition(1));

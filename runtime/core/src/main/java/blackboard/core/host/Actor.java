@@ -1,7 +1,7 @@
 package blackboard.core.host;
 
-import blackboard.core.machine.Urgency;
 import blackboard.core.machine.Machine;
+import blackboard.core.machine.Urgency;
 import blackboard.core.mesh.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

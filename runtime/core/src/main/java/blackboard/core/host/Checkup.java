@@ -51,7 +51,12 @@ final class Checkup {
   private int loadedReplicas;
 
   Checkup(
-      Loop loop, Links links, Storage storage, Account memory, Owner owner, Supplier<IntStream> workOfLeads) {
+      Loop loop,
+      Links links,
+      Storage storage,
+      Account memory,
+      Owner owner,
+      Supplier<IntStream> workOfLeads) {
     this.workOfLeads = workOfLeads;
     this.memory = memory;
     this.loop = loop;

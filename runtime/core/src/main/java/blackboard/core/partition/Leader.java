@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.machine.Urgency;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
@@ -12,6 +11,7 @@ import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Urgency;
 import blackboard.core.progress.CoordinatorState;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;

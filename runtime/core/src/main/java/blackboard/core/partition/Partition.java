@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.machine.Urgency;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.IndexCensus;
@@ -15,6 +14,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
+import blackboard.core.machine.Urgency;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.ReportTree;
 import blackboard.core.room.Footprint;

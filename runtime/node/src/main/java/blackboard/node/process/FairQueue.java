@@ -1,8 +1,7 @@
 package blackboard.node.process;
 
-import org.jspecify.annotations.Nullable;
-import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
+import blackboard.core.machine.Urgency;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Jobs in lanes. The lane that has had the least time goes next, and in it the oldest job, urgent

@@ -63,7 +63,8 @@ public final class JvmFlags {
           "%s must be a number of MiB, such as 1024, not '%s'".formatted(SHARE, share));
     }
     long bytes = Long.parseLong(share) << 20;
-    return forNode(bytes, (int) Math.min(cores, Math.ceilDiv(cores * bytes, usableBytes)), usersOptions);
+    return forNode(
+        bytes, (int) Math.min(cores, Math.ceilDiv(cores * bytes, usableBytes)), usersOptions);
   }
 
   /**

@@ -1,7 +1,7 @@
 package blackboard.node.process;
 
-import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
+import blackboard.core.machine.Urgency;
 import blackboard.node.process.FairQueue.Waiting;
 import blackboard.program.budget.Budget;
 import blackboard.program.parts.Crew;
@@ -172,7 +172,10 @@ final class Pool implements Executor {
         return;
       }
       var waiting =
-          new Waiting(new WorkerTurn(space, () -> Urgency.ROUTINE, job), jobs.lane(space), System.nanoTime());
+          new Waiting(
+              new WorkerTurn(space, () -> Urgency.ROUTINE, job),
+              jobs.lane(space),
+              System.nanoTime());
       chosen = idle.pollLast();
       if (chosen == null) {
         jobs.add(waiting);

@@ -2,10 +2,10 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
+import blackboard.core.machine.Urgency;
 import blackboard.node.process.FairQueue.Waiting;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
@@ -57,7 +57,9 @@ class FairQueueTest {
 
   private void add(int space, int turns) {
     for (int i = 0; i < turns; i++) {
-      queue.add(new Waiting(new WorkerTurn(space, () -> Urgency.ROUTINE, () -> {}), queue.lane(space), 0));
+      queue.add(
+          new Waiting(
+              new WorkerTurn(space, () -> Urgency.ROUTINE, () -> {}), queue.lane(space), 0));
     }
   }
 

@@ -2,8 +2,8 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.machine.Urgency;
 import blackboard.core.host.WorkerTurn;
+import blackboard.core.machine.Urgency;
 import blackboard.program.parts.Crew;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +114,8 @@ class PoolTest {
           started.incrementAndGet();
           release.acquireUninterruptibly();
         };
-    IntStream.range(0, 5).forEach(_ -> pool.execute(new WorkerTurn(1, () -> Urgency.ROUTINE, holding)));
+    IntStream.range(0, 5)
+        .forEach(_ -> pool.execute(new WorkerTurn(1, () -> Urgency.ROUTINE, holding)));
     while (started.get() < 2) {
       Thread.sleep(10);
     }

@@ -48,8 +48,8 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
   private static final int LEAST_PARTITIONS_FOR_OWN_DOOR = 20;
 
   /**
-   * A request waits for all doors, so a long chain has one: it limits the rate before that
-   * does. Behind a short chain, many partitions can repair more than one door passes on.
+   * A request waits for all doors, so a long chain has one: it limits the rate before that does.
+   * Behind a short chain, many partitions can repair more than one door passes on.
    */
   private static final int PARTITIONS_PER_DOOR = 16;
 
@@ -79,7 +79,9 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
             LEAST_TIERS,
             Math.clamp(partitions / PARTITIONS_PER_TIER, LEAST_TIERS, Blueprint.MOST_TIERS));
     int doors =
-        root < TALL_LEVEL && tiers < Blueprint.LONG_CHAIN_TIERS ? Math.clamp(partitions / PARTITIONS_PER_DOOR - 1, 1, MOST_DOORS) : 1;
+        root < TALL_LEVEL && tiers < Blueprint.LONG_CHAIN_TIERS
+            ? Math.clamp(partitions / PARTITIONS_PER_DOOR - 1, 1, MOST_DOORS)
+            : 1;
     int[] sizeOfTier = new int[tiers];
     sizeOfTier[0] = partitions < LEAST_PARTITIONS_FOR_OWN_DOOR ? 1 : 1 + doors;
     sizeOfTier[1] = partitions - sizeOfTier[0];
