@@ -189,6 +189,10 @@ final class Archive {
     return (int) sum.getValue();
   }
 
+  String pathOfPart(String name) {
+    return path(PARTS, name);
+  }
+
   String pathOfStep(long number) {
     return path(STEPS, nameOf(number));
   }

@@ -23,6 +23,7 @@ import java.util.OptionalLong;
  * @param jar the program's, if the point is whole or the one before had another program
  * @param holder the first of the two holders of the follower's pins
  * @param weight what it would take to replay every step so far, in bytes
+ * @param lastWithParts the number of the latest step before this one that has parts, or -1
  */
 @Since(7)
 public record Point(
@@ -37,6 +38,7 @@ public record Point(
     Optional<byte[]> jar,
     long holder,
     long weight,
+    long lastWithParts,
     Rows rows) {
   /** Some of a partition's differences, as its replica gave them. */
   @Since(7)
@@ -83,6 +85,11 @@ public record Point(
     return new BackupFile.Memos(0, Descent.from(Descent.nameOf(spec.id(), cluster)));
   }
 
+  /** What the next step's {@link #lastWithParts} is. */
+  long newestWithParts() {
+    return rows.parts.isEmpty() ? lastWithParts : number;
+  }
+
   boolean isWhole() {
     return since.isEmpty();
   }
@@ -100,8 +107,7 @@ public record Point(
         OptionalLong.empty(),
         Optional.of(itsJar),
         holder,
-        weight,
-        all);
+        weight, lastWithParts, all);
   }
 
   BackupFile.Head head(byte[] itsJar) {

@@ -353,6 +353,25 @@ class ContinuousBackupTest {
     assertThat(count(restore(Optional.empty()), Receipt.class)).isEqualTo(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"parts/000000000000", "parts/000000000002", "steps/000000000002"})
+  void aFollowerMendsTheLossOfAnyFileAlsoIfAnEarlierOneWroteIt(String prefix) throws IOException {
+    start(false);
+    var smallParts = new Follower.Options(Duration.ofMillis(500), Duration.ofDays(1), 1, 1 << 30);
+    Follower earlier = follow(smallParts);
+    transferFor(3 * SECONDS);
+    script.finish();
+    earlier.ended().complete(true);
+    script.runFor(SECONDS);
+    String lost = target.files().ceilingKey(prefix);
+    target.files().remove(lost);
+    follow(smallParts);
+    script.runFor(3 * SECONDS);
+
+    assertThat(saved.setbacks).singleElement().asString().contains(lost + " is missing");
+    assertThat(count(restore(Optional.empty()), Receipt.class)).isEqualTo(150);
+  }
+
   @Test
   void ofTwoFollowersOneStops() {
     start(false);
