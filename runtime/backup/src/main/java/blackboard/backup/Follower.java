@@ -305,7 +305,7 @@ public final class Follower {
                           : Optional.of(head.jar()),
                       pins.firstHolder,
                       weight + rows.bytes() + STEP_WEIGHT,
- before.map(Point::newestWithParts).orElse(-1L),
+                      before.map(Point::newestWithParts).orElse(-1L),
                       rows);
               boolean isAlike =
                   before

@@ -107,7 +107,9 @@ public record Point(
         OptionalLong.empty(),
         Optional.of(itsJar),
         holder,
-        weight, lastWithParts, all);
+        weight,
+        lastWithParts,
+        all);
   }
 
   BackupFile.Head head(byte[] itsJar) {

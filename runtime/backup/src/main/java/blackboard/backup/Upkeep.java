@@ -1,10 +1,10 @@
 package blackboard.backup;
 
-import java.util.TreeMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Checks that a target still leads to its newest point, and deletes what is no longer wanted. */
 final class Upkeep {
@@ -58,7 +58,8 @@ final class Upkeep {
 
   private void requireAll(List<String> wanted, Set<String> parts) throws DamageException {
     for (String name : wanted) {
-      if (!parts.contains(name)) throw new DamageException(archive.pathOfPart(name) + " is missing");
+      if (!parts.contains(name))
+        throw new DamageException(archive.pathOfPart(name) + " is missing");
     }
   }
 
