@@ -52,6 +52,51 @@ Over half of the arcs are followed before any route is known, and so cannot be c
 
 The driver takes 15 µs, of which 55% is in system calls. Nothing else in it has over 2%. A trial without Netty had gained 1.5 µs and replaced no broken connection, so it was left alone.
 
+## A second look
+
+The lookup was profiled again, and three more guesses were tried. **It still costs about 51 µs, against a target of 35.**
+
+| Guess | Found |
+|---|---|
+| Guess a bound on the time, and search again if it was too low | An oracle that knew each answer to within 1% made a pair take 22.5, 26.8 and 25.0 µs, for 23.4, 27.5 and 26.0. With a bound 30% too high it gained under 0.5. No guess can beat that, so none was built. |
+| The service's code misses in the processor's table of pages | **Kept.** With its code on huge pages, one of two services under one load took 0.7 to 1.2 µs less of 55 to 59, in each of six windows. |
+| Smaller objects: compact headers | 50.1, 53.2 and 51.7 µs, for 50.6, 52.4 and 51.7. |
+| Shenandoah, whose references are half as wide, with both of those | 64.6, 62.1 and 61.3 µs, for 60.5, 59.0 and 59.6. |
+
+Apart from the kernel, the search and traffic, an HTTP thread spends 23% of its time in well over a hundred methods, of which only one has over 0.7%.
+Sweeps and their touches take 13 µs of a pair's 25, for 1,000 lines, so one core draws about 5 GB a second. Java has no instruction that fetches a line without waiting for it, so no computing hides those waits.
+Landmarks in the top cells could skip most of their rows, for at most 3.5 µs a lookup by estimate. They would have to be worked out again for each run, and were not built.
+
+### The tail
+
+Three alternating runs had left it open whether the lookups' p99 had got worse since 0.6.0. **It had.** 4c10362a and 7e23dc73 took turns on 32 cores of an EPYC, at 160,000 updates and 200,000 lookups a second, and checked no answers.
+A sampler read the scheduler's figures for the service's and the driver's threads 50 times a second. Stolen time decides a whole run's p99, so the runs are cut into windows of 2 s.
+
+| | 0.6.0 | 7e23dc73 |
+|---|---|---|
+| Pair lookups' p99 in ms, for the whole run | 102, 11, 12 | 52, 50, 291 |
+| Cores stolen, on average | 3.3, 0.0, 0.1 | 2.1, 0.8, 0.2 |
+| Most windows with under half a core stolen | 5 to 12 ms | 15 to 40 ms |
+| Windows with three to four cores stolen | 26 to 38, and one of 194 | 25 to 79 |
+| Cores' worth of HTTP threads that wait for a core, in the calm runs | 4.3, 5.6 | 6.5, 6.8 |
+| The service's pauses, in ms for each second | 1.6, 2.7 | 5.6, 4.2 |
+
+The tail is waiting for cores, although about six are idle on average. While the slowest hundredth of lookups were under way, nine cores' worth of HTTP threads waited, in both builds, and the service's collectors were two to four times as busy as usual.
+The pauses are probably long for the same reason, since each waits for the last thread to get a core. The sampler missed the nodes, so that their bursts are the difference is an inference: 22 threads now repair the leaves at once, where six did.
+
+The newer build also changed a setting every 5 s. These are p99 in ms, from 8 s in each run. None stands out from the two rows that changed nothing.
+
+| | First run | Second | Third |
+|---|--:|--:|--:|
+| Nothing | 82 | 34 | 34 |
+| Nothing, again | 25 | 21 | 43 |
+| Slices of 0.2 ms for the HTTP threads and the driver | 40 | 22 | 412 |
+| The service's collectors, compilers and patching at a niceness of 8 | 70 | 18 | 30 |
+| HTTP threads meant to be 50% busy, and not 70% | 34 | 68 | 46 |
+| That, with the short slices | 22 | 68 | 26 |
+
+The 412 is one stall of 4 s, of which 94% was spent in the driver. It is unexplained. The sampler and the driver's more frequent notes weighed on both builds.
+
 ## Fresh lookups
 
 Each had its own deadline, its own place among the waiters, a task in the common pool and then a virtual thread, which made new scratch arrays for its search.
@@ -68,7 +113,7 @@ One question at a time would have been simpler, but a caller who just missed it 
 | 2,000 updates a second, 2,000 connections: `stale=ok` | 60, 53, 55 | 49, 50, 48 | 11, 10, 10 | 9, 9, 8 |
 | Fresh | 103, 90, 90 | 74, 72, 69 | 57, 45, 42 | 40, 39, 38 |
 
-**What is left is runs.** The coordinator does not know whether another partition has acknowledged a write, so every question for a fresh version starts a run, even an empty one.
+**What was left is runs,** and [a later entry](fresh-without-a-run.md) ends the empty ones. The coordinator does not know whether another partition has acknowledged a write, so every question for a fresh version starts a run, even an empty one.
 Steady fresh lookups so keep runs back to back, which took about one core of the node at any of these rates. Each run also discards the origins' climbs, and a waiting lookup's objects survive into a collection.
 
 | Way on | Why not yet |

@@ -46,8 +46,8 @@ class KeptPathsTest {
     var kept = new KeptPaths(roomBytes, 0);
     long savedReads = 0;
     for (int trip = 0; trip < 2000; trip++) {
-      long from = 1 + random.nextInt(SIDE * SIDE);
-      long to = 1 + random.nextInt(SIDE * SIDE);
+      long from = 1L + random.nextInt(SIDE * SIDE);
+      long to = 1L + random.nextInt(SIDE * SIDE);
       space.paths = null;
       space.cellReads = 0;
       long[] path = index.route(from, to, true).path();
