@@ -109,8 +109,12 @@ final class InRuns implements SpaceProtocol {
     if (openings.isAsking()) {
       return question;
     }
-    if (isAtRest && rollCall.awaits(run) && wantedRun < run) {
-      rollCall.begin(openings.takeQuestion());
+    if (answered && rollCall.awaits(run) && wantedRun < run && isBetweenRuns(standing)) {
+      if (isAtRest) {
+        rollCall.begin(openings.takeQuestion());
+      } else {
+        wantedRun = run;
+      }
     }
     return rollCall.question();
   }
@@ -156,12 +160,10 @@ final class InRuns implements SpaceProtocol {
     // A partition that still waits for its program cannot say whether the run must be joint.
     boolean ready =
         next.tiers() > 1 ? reports.getFirst().isSettledWithinTier() : reports.getFirst().current();
-    // With a reader waiting and no question open, a space between runs is not at rest.
-    boolean isWanted =
-        isWanted(standing, reports)
-            || (rollCall.awaits(first.nextRun())
-                && isBetweenRuns(standing)
-                && Report.sum(reports).current());
+    boolean isWanted = isWanted(standing, reports);
+    if (isWanted && rollCall.awaits(first.nextRun())) {
+      wantedRun = Math.max(wantedRun, first.nextRun());
+    }
     boolean mayCut = ready && !next.first().isAdmitted() && isWanted;
     if (ready && !next.first().isAdmitted() && next.first().closed() == next.last().closed()) {
       pace.betweenRuns(isWanted);
@@ -234,11 +236,8 @@ final class InRuns implements SpaceProtocol {
 
   private CoordinatorState cut(CoordinatorState standing, long nowMillis) {
     long earliestMillis = spacing.nextCutMillis(standing);
-    boolean isForMirrors = rollCall.awaits(standing.first().nextRun());
     if (wantedRun < standing.first().nextRun()) {
-      earliestMillis =
-          Math.max(
-              earliestMillis, isForMirrors ? pace.nextRunForMirrorsMillis() : pace.nextRunMillis());
+      earliestMillis = Math.max(earliestMillis, pace.nextRunMillis());
     }
     if (nowMillis < earliestMillis) {
       dueMillis = earliestMillis;
@@ -246,7 +245,7 @@ final class InRuns implements SpaceProtocol {
     }
     CoordinatorState next = standing.with(0, standing.first().atStage(0));
     spacing.note(standing, next, nowMillis);
-    pace.runBegins(standing.first().nextRun(), nowMillis, isForMirrors);
+    pace.runBegins(standing.first().nextRun(), nowMillis);
     return next;
   }
 

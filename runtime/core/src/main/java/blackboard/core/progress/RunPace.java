@@ -23,15 +23,13 @@ final class RunPace {
   private long beganMillis;
   private long tookMillis;
   private boolean hasBeenIdle = true;
-  private boolean wasForMirrors;
 
   /** Sets how long after the last run's start the next may be made to wait. */
   void allow(long millis) {
     mostMillis = millis;
   }
 
-  void runBegins(long run, long nowMillis, boolean isForMirrors) {
-    wasForMirrors = isForMirrors;
+  void runBegins(long run, long nowMillis) {
     beganMillis = nowMillis;
     open.add(new Open(run, nowMillis));
     hasBeenIdle = false;
@@ -55,16 +53,6 @@ final class RunPace {
       return Long.MIN_VALUE;
     }
     return beganMillis + (open.isEmpty() ? Math.min(mostNow(), inProportion()) : mostNow());
-  }
-
-  /**
-   * The same for a run that a mirror waits for. One such reader waits for no pace, but a steady flow
-   * of them leaves the space at rest for half of the time.
-   */
-  long nextRunForMirrorsMillis() {
-    return wasForMirrors
-        ? Math.min(nextRunMillis(), beganMillis + LEAST_LENGTHS_APART * tookMillis)
-        : Long.MIN_VALUE;
   }
 
   /** A write waits for its run and then for that to end, so a long run leaves less time to wait. */
