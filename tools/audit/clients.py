@@ -10,6 +10,7 @@ import time
 import traceback
 
 import commands
+from loads.almanac import Almanac
 from loads.ballots import Ballots
 from loads.bank import Bank
 from loads.bookings import Bookings
@@ -47,6 +48,7 @@ WORKLOADS += [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns
 WORKLOADS += [Movers, Quitters, Town]
 # These need this release, so they wait for the upgrade's end where an earlier one begins.
 CURRENT = [Bookings, Books, Diary, JobsInOrder, JobsWithRetries, Latecomers, Leavers, Transit]
+CURRENT += [Almanac]
 WORKLOADS += CURRENT
 # With --slow, a step without a pause must get one, and a rare step must still happen.
 STEP_SECONDS, LONG_PAUSE_SECONDS = 0.15, 5

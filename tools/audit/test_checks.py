@@ -9,8 +9,8 @@ The latecomers come from a run of their own, beside a node that was cut off. The
 the killed takers, the jobs in order and with retries, and the old pages come from a run with
 cut_pairs, and the lone updates from another. The bookings, pause_briefly, fill_connections and
 failed_start come from five nodes without other clients.
-The journeys come from three nodes without other clients, of which one was killed, as does the
-continuous backup.
+The journeys come from three nodes without other clients, of which one was killed, as do the
+continuous backup and the rows that expire.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -115,6 +115,16 @@ def an_instant_holds_a_later_transfer(record):
 def an_instant_is_older_than_it_says(record):
     earliest = min(record["diary.restored"], key=lambda copy: copy["at"])
     earliest["at"] = earliest["covered"] = record["diary.restored"][-1]["at"]
+
+
+@breaks("row-expiry")
+def a_row_expires_early(record):
+    record["almanac.gone"][-1]["clock"] = record["almanac.gone"][0]["clock"]
+
+
+@breaks("row-expiry")
+def a_row_is_lost_on_its_way_to_the_bag(record):
+    record["almanac.gone"][-1]["ids"].pop()
 
 
 @breaks("finish")

@@ -5,7 +5,7 @@ from loads.almanac import AGE_SECONDS, seconds_of
 
 
 def check(record):
-    verdict = Verdict("expiry", "a row that expires moves to its bag once, and never early")
+    verdict = Verdict("row-expiry", "a row that expires moves to its bag once, and never early")
     due = {it["id"]: seconds_of(it) + AGE_SECONDS for it in sent(record["almanac.enter"])}
     for look in record["almanac.gone"]:
         early = [it for it in look["ids"] if due.get(it, 0) > look["clock"]]
