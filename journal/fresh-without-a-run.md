@@ -35,4 +35,21 @@ An empty run is a commit in every partition, a step of every mirror, and the end
 | After: `stale=ok` | 666, 558, 633 | 183, 172, 144 |
 | Fresh | 816, 696, 760 | 249, 218, 234 |
 
-So freshness adds 50 to 150 µs, where it added 230 to 730. **The target of a tenth is missed** at this number of connections: a question costs about the same however many share it.
+So freshness added 50 to 150 µs, where it had added 230 to 730. A later comparison of the same routes, with `stale=ok` and then fresh, gave 542 and 552 µs with steps, 198 and 224 with geometry, and 155 and 205 with neither.
+**The target of a tenth is met only by the dearest requests.** A question costs about the same however many share it, and the node's profile has no large part.
+
+## Under traffic
+
+Readers still hurry each run that has work. A variant let the space rest between two such runs for as long as the first had taken ("Try resting between the runs that mirrors hurry").
+A thousand clients asked for 1,900 routes a second with geometry, on six reserved cores, and the variant was switched every 10 s. Each figure is from a window of 8 s.
+
+| | µs of the service and the node | Median wait, ms |
+|---|---|---|
+| Before the traffic began: `stale=ok` | 360 | 1.0 |
+| Fresh | 517, 522 | 4.0, 3.8 |
+| 500 updates a second: `stale=ok` | 546, 489 | 1.2, 1.1 |
+| Fresh | 624, 812, 628 | 26, 12, 12 |
+| Fresh, with rests | 786, 650, 625 | 26, 12, 16 |
+
+**The rest gained nothing there,** and is not kept. On a crowded machine it had saved about a tenth. It would also double the wait of a client that asks again as soon as it is answered.
+At this rate the questions take a third of a core, since callers gather for only 1 ms. A longer gathering would trade that for delay, and was not tried.
