@@ -41,7 +41,7 @@ So freshness added 50 to 150 µs, where it had added 230 to 730. A later compari
 ## Under traffic
 
 Readers still hurry each run that has work. A variant let the space rest between two such runs for as long as the first had taken ("Try resting between the runs that mirrors hurry").
-A thousand clients asked for 1,900 routes a second with geometry, on six reserved cores, and the variant was switched every 10 s. Each figure is from a window of 8 s.
+A thousand clients asked for 1,900 routes a second with geometry, on six reserved cores, and the variant was switched every 10 s. Each figure is from a window of 8 s; the first, while code was compiled, is left out.
 
 | | µs of the service and the node | Median wait, ms |
 |---|---|---|

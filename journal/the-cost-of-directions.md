@@ -91,7 +91,7 @@ These requests are [fresh](fresh-without-a-run.md), and the node's time counts. 
 | 100 by 100 | 22.0, 21.7, 22.1 | 21.8, 21.0, 21.3 | **1.03** | 54.0, 53.3, 53.6 | 121, 121, 117 | 0.44 |
 | 1,000 by 1,000 | 358, 391, 383 | 602, 708, 650 | **0.59** | 890, 702, 1,006 | 1,988; 1,929; 1,968 | 0.45 |
 
-Utrecht's tables had been timed once before, after a shorter warm-up, at ratios of 1.46, 1.10 and 0.62. Its fresh routes had cost 1.3 to 1.6 times OSRM's at the start.
+Utrecht's tables had been timed once before, after a shorter warm-up, at ratios of 1.46, 1.10 and 0.62. Its fresh routes had cost 1.4 to 1.6 times OSRM's at the start.
 
 **Half is met on the generated map, and missed on the real one.** A generated map has little hierarchy for OSRM to find, so Utrecht is the fairer test. What stands in the way there:
 

@@ -81,7 +81,7 @@ A sampler read the scheduler's figures for the service's and the driver's thread
 | Cores' worth of HTTP threads that wait for a core, in the calm runs | 4.3, 5.6 | 6.5, 6.8 |
 | The service's pauses, in ms for each second | 1.6, 2.7 | 5.6, 4.2 |
 
-The tail is waiting for cores, although about six are idle on average. While the slowest hundredth of lookups were under way, nine cores' worth of HTTP threads waited, in both builds, and the service's collectors were two to four times as busy as usual.
+The tail is waiting for cores, although about six are idle on average. While the slowest hundredth of lookups were under way, nine cores' worth of HTTP threads waited, in both builds, and the service's collectors were two to three times as busy as usual.
 The pauses are probably long for the same reason, since each waits for the last thread to get a core. The sampler missed the nodes, so that their bursts are the difference is an inference: 22 threads now repair the leaves at once, where six did.
 
 The newer build also changed a setting every 5 s. These are p99 in ms, from 8 s in each run. None stands out from the two rows that changed nothing.
