@@ -150,4 +150,17 @@ It also gave five weakened tests their strength back. All passed on the product 
 ## A simulated thread's own time
 
 No test's limit, workload or seed changed. `SimProcess` gained `threadNanos`, whose readings do not move the process's clock, and a follower's practice reads only that. Before, practice made that clock leap by seconds, and `BurstsTest.aSlowLaterTierHoldsWritesBack` failed.
-`PracticeTest` was rewritten with the mechanism, and `FirstLeadsTest` went with its class. Nobody else has checked these yet.
+`PracticeTest` was rewritten with the mechanism, and `FirstLeadsTest` went with its class.
+
+## The same reader, on the changes since
+
+It read every line that had been changed or removed in a test since the fourth reading, whether listed here or not.
+
+| Test | Verdict |
+|---|---|
+| `WideRepairTest`, `ColumnPatchTest` | Sound, with the same exact checks on more forms. Each older size or form gets fewer of the draws. |
+| `SpaceFiguresTest` | Stricter: cold keys must now stay off the list. |
+| `SimProcess.threadNanos` | Sound. `BurstsTest`'s limits and load are as they were, and a real follower's practice does not move its node's clock either. But practice now costs a simulated node no time, so no seed can show it holding a worker up. |
+| `PracticeTest`, `FirstLeadsTest` | The first is stricter, and still demands that a follower keeps nothing. The second tested a class that has gone. |
+| `AccessTest` | Its restore is now a paused one. The role that it needs is the same. |
+| All others | They only follow new signatures, or add cases. |

@@ -1,0 +1,67 @@
+# Trying 0.7.0 from outside
+
+A model that wrote none of the product used each new feature as separate processes, through HTTP and the commands, and judged the replies with checkers of its own.
+It read the code first, to choose what to try. All ran on one machine at a load of 40 to 200. Unless it says otherwise, a trial ran once, on three nodes, and its faults were signals and emptied folders.
+
+## Found
+
+Each had a control that passed. Only the second was found by a general load; the others were suspected from the code.
+
+| What happened | It took | Cause | Since |
+|---|---|---|---|
+| Tasks changed a constant, so equal inputs gave other results. | A constant `Collector`, or three rarer forms, of 56 tried | Initializers were not guarded, and the JDK's own functions were trusted. | Mended |
+| An overloaded node exited. | A pause of a second, in 4 runs of 4 | The gate asked whether a caller had given up, and that question could throw. | Mended |
+| A road stayed closed for cars and open for trucks, or the reverse. | Two requests at once: 38 edges of 200 | Each space chose its own order. | Mended within seconds, and the manual admits the interval |
+| A truck ignored `oneway:motorcar`, `maxheight:lanes`, `hgv_articulated` and `maxweight:goods`. | 75 sets of tags, for five profiles | Only some checks asked the keys that bar it. | Mended |
+| A new profile kept an old speed over a newer one. | A feed with `observed_at` during the load: 60 and 130 edges of 20,000 | A copy that kept the newer row's time passed for that row. | Mended |
+| A follower went on, though no later state could be restored. | One deleted part of a large step | It looked only for its base's parts. | Mended |
+| A fresh lookup for a truck gave an older weight than had been confirmed. | Services paused for 1 to 3 s, in 4 runs of 4 | The mend for the third find wrote what it had read, whatever had come since. | FIND7 |
+
+The last shows the usual price of a mend that runs in the background: it is one more writer, and nothing orders it with the others.
+
+## Held
+
+| What | Under | Judged |
+|---|---|---|
+| HTTP takes without a key: slow, stalled, pipelined and half-closed, beside two operators who returned tuples in doubt | 11 faults | None of 22,530 was lost. None came twice but by a return. |
+| Three tiers in any order, with watches, rows changed in place, and reads that keep their goal through paused rules | Four runs, 35 faults | 63,000 writes. No query showed half a run, no watch had a gap, and 79 answers at a goal were fresh. |
+| Admission, free-running and in runs | 16 writers for each space; two runs | 1,824 writes. None that was refused saved anything. |
+| Tasks that hold too much memory, beside sound ones, on heaps of 256 MB | 6 faults | 16 of 177 were parked, all rightly. No node ended. |
+| `carry-over` from a Monaco that 0.6.0 had loaded | A kill of the command and a node | Lists and 18,000 cells were equal, also under the same further feed. |
+| Rows that expire, in all three modes | Faults, renewals and backups; and one node two hours fast, through restarts | None went early or moved twice. |
+| `restore --at`, `--paused` and a promoted standby | Killed and paused followers, and `--keep 30s` | 23 copies had all that was confirmed before the previous state, and nothing begun after their own. |
+| A followed state, and a standby, against a backup's file | Deploys, a rollback, merges, leases and parked tasks, on one node | They were equal. The standby's bags and retries had the same order too. |
+| `Out.inParts`, and patches with repeats | 6 faults | 3,601 tasks equalled a model, with parts that shared an array or threw. Whether helpers ran was not observed. |
+| New York's roads, from 0.6.0 forward, back, forward and finalized, and then released | 6.4 million rows, 3 faults | 4,284 pairs equalled Dijkstra's, and every edge ended with its last row. |
+| Fresh lookups that need no run | Rare writes, 11 faults | None of 17,293 was stale. |
+GRIDROW
+SEEDS
+
+## The outside check
+
+Neither run dealt all its faults, for want of cores. Together they dealt 21 of 41, and **no verdict on data or answers was broken.**
+
+| Run | Kept | Untested | Broken |
+|---|--:|--:|---|
+| `--power --release` from 0.6.0 at 7e23dc73, on 12 cores, seed 364097. It rolled forward, back and forward, finalized and rebuilt. | 70 | 14 | `rush-rate`: the first 21 s, on a cold 0.6.0, and 7 s after `finalize`. The cores were full. |
+| `--power --slow 6` at 49fd096b, on 7 shared cores, seed 722325 | 71 | 10 | `progress`, `recovery`, `rush-rate`, `status` and `detour`, all by their limits in seconds |
+
+In the second, a restarted node needed 27 s to read 26 MiB, and had not caught up after three minutes, though it was gaining. That ended the run. Starvation fits every failure, but none was repeated on idle cores.
+
+These faults have yet to be dealt to 0.7.0: `reboot_all`, `cut_one_way`, `restore`, `forgetful_majority`, `lose_for_long`, `lose_for_good`, `lose_two`, `lose_two_of_five`, `damage`, `cut_pairs`, `pause_service`,
+`drained_returns`, `removed_returns`, `pause_briefly`, `outrun_follower`, `earlier_folder`, `power_one`, `stall_disk` and `fill_heap`. `rolling_restart` did not end.
+
+## Wrong turns
+
+- A query seemed to show half a run. The trial's rule added one whenever its busy loop gave 42, which it did for the id 42.
+- A flooded cluster seemed not to recover from a pause. Status was right to call it unhealthy: its runs took over 5 s.
+
+## Leads without a trial
+
+- Those runs should have been sized to about a second. Writes of 9,000 triggers from 16 writers at three nodes may all get room at once.
+- A row for a road that only trucks have is kept in no other space. A profile that is loaded later, or after a restore, may lack it.
+- `protect` covers one space, so Meridian's profiles and timetables each need their own.
+- A follower whose clock leaps ahead once deletes older states, and stamps all later ones with that future time.
+- A row that expires into a bag checks only its table's reservation, and not that of a task elsewhere that reads the bag with `all`.
+- Not tried: S3, a standby in a cluster of its own, TLS and tokens, watches past 48 MiB, the trickle at a full leader, cut links under takes, Kafka with profiles or `carry-over`, and routes of other profiles judged on a real map.
+  Of the scripts for earlier releases' bugs, only those for takes, rollbacks and half-closed clients were run again.
