@@ -5,26 +5,27 @@ It read the code first, to choose what to try. All ran on one machine at a load 
 
 ## Found
 
-Each had a control that passed. Only the second was found by a general load; the others were suspected from the code.
+Each had a control that passed. A general load found the second and the fifth; the others were suspected from the code.
 
 | What happened | It took | Cause | Since |
 |---|---|---|---|
 | Tasks changed a constant, so equal inputs gave other results. | A constant `Collector`, or three rarer forms, of 56 tried | Initializers were not guarded, and the JDK's own functions were trusted. | Mended |
 | An overloaded node exited. | A pause of a second, in 4 runs of 4 | The gate asked whether a caller had given up, and that question could throw. | Mended |
 | A road stayed closed for cars and open for trucks, or the reverse. | Two requests at once: 38 edges of 200 | Each space chose its own order. | Mended within seconds, and the manual admits the interval |
-| A truck ignored `oneway:motorcar`, `maxheight:lanes`, `hgv_articulated` and `maxweight:goods`. | 75 sets of tags, for five profiles | Only some checks asked the keys that bar it. | Mended |
+| A truck ignored `oneway:motorcar`, `maxheight:lanes`, `hgv_articulated` and `maxweight:goods`. | 74 sets of tags, for five profiles | Only some checks asked the keys that bar it. | Mended |
 | A new profile kept an old speed over a newer one. | A feed with `observed_at` during the load: 60 and 130 edges of 20,000 | A copy that kept the newer row's time passed for that row. | Mended |
 | A follower went on, though no later state could be restored. | One deleted part of a large step | It looked only for its base's parts. | Mended |
-| A fresh lookup for a truck gave an older weight than had been confirmed. | Services paused for 1 to 3 s, in 4 runs of 4 | The mend for the third find wrote what it had read, whatever had come since. | FIND7 |
+| A fresh lookup for a truck gave an older weight than had been confirmed. | Services paused for 1 to 3 s, in 4 runs of 4 | The mend for the third find wrote what it had read, whatever had come since. | Listed as a [known issue](../docs/known-issues.md) when this was written |
+| A van drove over a closed road that only trucks may use. | Loading it after the closure | Only the car's traffic is copied, and the car lacks that road. | The same |
 
-The last shows the usual price of a mend that runs in the background: it is one more writer, and nothing orders it with the others.
+The seventh shows the usual price of a mend that runs in the background: it is one more writer, and nothing orders it with the others.
 
 ## Held
 
 | What | Under | Judged |
 |---|---|---|
 | HTTP takes without a key: slow, stalled, pipelined and half-closed, beside two operators who returned tuples in doubt | 11 faults | None of 22,530 was lost. None came twice but by a return. |
-| Three tiers in any order, with watches, rows changed in place, and reads that keep their goal through paused rules | Four runs, 35 faults | 63,000 writes. No query showed half a run, no watch had a gap, and 79 answers at a goal were fresh. |
+| Three tiers in any order, with watches, rows changed in place, and reads that keep their goal through paused rules | Four runs, 31 faults | 63,000 tuples. No query showed half a run, no watch had a gap, and 79 answers at a goal were fresh. |
 | Admission, free-running and in runs | 16 writers for each space; two runs | 1,824 writes. None that was refused saved anything. |
 | Tasks that hold too much memory, beside sound ones, on heaps of 256 MB | 6 faults | 16 of 177 were parked, all rightly. No node ended. |
 | `carry-over` from a Monaco that 0.6.0 had loaded | A kill of the command and a node | Lists and 18,000 cells were equal, also under the same further feed. |
@@ -33,9 +34,9 @@ The last shows the usual price of a mend that runs in the background: it is one 
 | A followed state, and a standby, against a backup's file | Deploys, a rollback, merges, leases and parked tasks, on one node | They were equal. The standby's bags and retries had the same order too. |
 | `Out.inParts`, and patches with repeats | 6 faults | 3,601 tasks equalled a model, with parts that shared an array or threw. Whether helpers ran was not observed. |
 | New York's roads, from 0.6.0 forward, back, forward and finalized, and then released | 6.4 million rows, 3 faults | 4,284 pairs equalled Dijkstra's, and every edge ended with its last row. |
-| Fresh lookups that need no run | Rare writes, 11 faults | None of 17,293 was stale. |
-GRIDROW
-SEEDS
+| Fresh lookups that need no run | Rare writes, kills and pauses | None was stale, among 17,293 lookups of which 70% were fresh ones. |
+
+700 new simulator seeds with the focus `tiers` passed, on two builds.
 
 ## The outside check
 
@@ -59,7 +60,6 @@ These faults have yet to be dealt to 0.7.0: `reboot_all`, `cut_one_way`, `restor
 ## Leads without a trial
 
 - Those runs should have been sized to about a second. Writes of 9,000 triggers from 16 writers at three nodes may all get room at once.
-- A row for a road that only trucks have is kept in no other space. A profile that is loaded later, or after a restore, may lack it.
 - `protect` covers one space, so Meridian's profiles and timetables each need their own.
 - A follower whose clock leaps ahead once deletes older states, and stamps all later ones with that future time.
 - A row that expires into a bag checks only its table's reservation, and not that of a task elsewhere that reads the bag with `all`.
