@@ -21,7 +21,10 @@ def write(writer: int, wrong: list) -> None:
     lookups = json.dumps([{"from": tail, "to": head} for tail, head in edges])
     for weight in range(10_000, 10**6):
         rows = "\n".join(f"{tail},{head},{weight}" for tail, head in edges)
-        while call(random.randrange(SERVICES), "/v1/traffic", rows, key=f"{writer}-{weight}")[0] != 200:
+        while (
+            call(random.randrange(SERVICES), "/v1/traffic", rows, key=f"{writer}-{weight}")[0]
+            != 200
+        ):
             time.sleep(0.1)
         for _ in range(random.choice([1, 1, 4])):
             status, reply = call(random.randrange(SERVICES), "/v1/routes?profile=truck", lookups)
