@@ -1,7 +1,7 @@
 # What an update still costs
 
 The aim was 22 µs, from 41. **It is missed: an update cost 33 to 35 at best.** This compares one build with and without [patches in columns](patches-in-columns.md), [squares](repairs-in-a-square.md),
-[rarer checkpoints](rarer-checkpoints.md) and [a pace of 400 ms](paced-runs.md#a-pace-that-follows-the-load), which has since been withdrawn.
+[rarer checkpoints](rarer-checkpoints.md) and [a pace of 400 ms](paced-runs.md#a-pace-that-follows-the-load), which was withdrawn and is back. [The tails are explained](checkpoints-in-step.md), and [later figures](the-main-job-at-0.7.md) replace these.
 
 ## At 200,000 updates a second
 
@@ -38,6 +38,21 @@ The parts are from async-profiler, attached for 15 s near each run's end. The fl
 | Compiling, or attaching the profiler | The compilers took twice as long. But in a run on 10 million edges an attach showed no spike. | Nothing |
 
 That smaller run had 140,000 updates a second on shared cores. In 46 of its 52 seconds, freshness p99 was 600 to 920 ms and acknowledgements' under 75. The other six were one stall, of up to 2.2 s, beside a build.
+
+## Beside 0.6.0
+
+4c10362a against 4687e711 on 50 million edges, with 160,000 updates and 200,000 lookups a second. They ran in turn, three times for 60 s, and all answers were exact. Delays are in ms.
+
+| | 4c10362a | 4687e711 |
+|---|---|---|
+| Freshness p50 | 709, 705, 639 | 348, 369, 385 |
+| Freshness p99 | **1,344**, **1,573**, 991 | 553, 586, 672 |
+| Acknowledgement p99 | **104**, **122**, 86 | 62, 69, 87 |
+| Lookup p99 | **46**, 20, 11 | 17, **23**, **33** |
+| The nodes' cores, and the service's | 6.4, 13.9 | 5.8, 13.5 |
+| The cores' wait for the host, s | 72, 84, 27 | 23, 34, 69 |
+
+Each passed once. The newer build used a quarter more disk.
 
 ## Restarting
 

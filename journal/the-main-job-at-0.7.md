@@ -1,0 +1,1 @@
+# The main job at 0.7
