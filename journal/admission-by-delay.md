@@ -18,6 +18,8 @@ So the space took in minutes of work, and a stored backlog runs at a third of th
 | **Leaders say that they are behind; the client then asks for room, and holds the write whole** | Yes | Below. A calm space pays nothing: no message and no byte. |
 
 A jam reaches the partitions that feed it in a field of any message, halved at each hop so that it dies out in a cycle.
+At first a word stood until its time was up, so each echo lasted 300 ms more. `short-relay` then drained and stood idle for 200 to 600 ms in every second and a half, and ran at 3.8 and 4.5 million tasks a second beside 0.6.0's 6.7 to 9.2.
+A speaker's later word now replaces its last. On busy cores it then ran at 2.0 and 2.6 million, against 1.5 before and 0.6.0's 1.8. A target of 250 ms for 60 gained nothing.
 
 Runs need another measure, since a run's length is not proportional to its writes where rules fold them. A leader counts only the time in which it fires tasks, so a run that waits for a new leader or a later tier holds nobody back.
 If a limited run was a quarter smaller and did a fifth less in a second, shrinking does not pay, and the target becomes twice that run's time.

@@ -1,7 +1,7 @@
 # What an update still costs
 
 The aim was 22 µs, from 41. **It is missed: an update cost 33 to 35 at best.** This compares one build with and without [patches in columns](patches-in-columns.md), [squares](repairs-in-a-square.md),
-[rarer checkpoints](rarer-checkpoints.md) and [a pace of 400 ms](paced-runs.md#a-pace-that-follows-the-load), which was withdrawn and is back. [The tails are explained](checkpoints-in-step.md), and [later figures](the-main-job-at-0.7.md) replace these.
+[rarer checkpoints](rarer-checkpoints.md) and [a pace of 400 ms](paced-runs.md#a-pace-that-follows-the-load), which was withdrawn and is back. [The tails are explained](checkpoints-in-step.md).
 
 ## At 200,000 updates a second
 

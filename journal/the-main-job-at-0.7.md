@@ -1,1 +1,0 @@
-# The main job at 0.7
