@@ -21,4 +21,6 @@ A tier that works ahead hears of the pass long before its work comes.
 It costs each partition of the last tier one small entry and one report in a run. Joint runs and spaces with one tier are as they were.
 A read of a row that no mirror holds may now wait for the last tier's commit, as it did before cuts could tear.
 
+[On busy nodes](a-task-in-parts.md#on-real-nodes) the announcement fell from 225 ms to 78. **That is not this change alone,** since smaller entries shortened every commit by about as much.
+
 `AnnouncementTest` loses the reports of the end, tears a cut before its pass, and kills a leader after it.

@@ -26,4 +26,6 @@ The data is from runs of 70,000 updates on a third of `generated:2000000000:31`.
 A patch does not know a matrix's width, and rows of arcs get shorter one by one. So its writer finds repeats by a hash of the step, within the last 1,024.
 It is used where a task has added to 1,024 stretches or more. Shifts need no format level, since the rules that read them are those that write them, and older rules refuse the data's version.
 
+[On real nodes](a-task-in-parts.md#on-real-nodes) the entries of levels 6 to 11 fell from 6.5 MB a run to 1.0, and their commits from 334 ms to 110. The two forms were not timed apart.
+
 **The price** is that applying a step takes two fifths longer, at each replica and mirror.
