@@ -23,4 +23,4 @@ A read of a row that no mirror holds may now wait for the last tier's commit, as
 
 [On busy nodes](a-task-in-parts.md#on-real-nodes) the announcement fell from 225 ms to 78. **That is not this change alone,** since smaller entries shortened every commit by about as much.
 
-`AnnouncementTest` loses the reports of the end, tears a cut before its pass, and kills a leader after it.
+`AnnouncementTest` loses the reports of the end, tears a cut before its pass, and kills a leader after it. Each case failed when its guard was taken out.
