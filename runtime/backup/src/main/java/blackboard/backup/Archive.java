@@ -108,9 +108,13 @@ final class Archive {
     return read(PARTS, name, PAGES).pages();
   }
 
-  /** False if another follower has taken its number. It may be repeated. */
+  /**
+   * False if another follower has taken its number, or has gone past it. That one may have deleted
+   * its own step of this number, but only behind a later base. It may be repeated.
+   */
   boolean commit(Point step) throws IOException {
-    return create(STEPS, nameOf(step.number()), POINTS.encode(step));
+    return create(STEPS, nameOf(step.number()), POINTS.encode(step))
+        && target.list(BASES, nameOf(step.number() + 1), PAST_NUMBERS).isEmpty();
   }
 
   Base addBase(Point whole) throws IOException {

@@ -385,6 +385,24 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void aFollowerStopsIfARivalHasUsedItsNextNumberAndDeletedThat() {
+    start(false);
+    boolean[] isCutOff = {false};
+    var brief = new Follower.Options(Duration.ofMillis(200), Duration.ofSeconds(1));
+    Follower slow = script.await(starting(client, target.failing(() -> isCutOff[0]), brief));
+    catchUp();
+    isCutOff[0] = true;
+    Follower rival = follow(brief);
+    transferFor(6 * SECONDS);
+    isCutOff[0] = false;
+    transferFor(2 * SECONDS);
+
+    assertThat(slow.ended().isDone()).isTrue();
+    assertThat(slow.ended().exceptionNow()).hasMessageContaining("another follower");
+    assertThat(rival.ended().isDone()).isFalse();
+  }
+
+  @Test
   void aDropEndsTheFollowerAndTheSpacesNamesakeMayNotUseItsTarget() {
     start(false);
     Follower follower = follow(USUAL);
