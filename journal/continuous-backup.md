@@ -41,6 +41,51 @@ The simulator's comparison, byte for byte, passed its first 300 seeds.
 `restore --paused` first paused every rule. In a space with runs that makes the copy unreadable as soon as a timer falls due, or at once if a trigger waits for another tuple, since a paused rule holds up the run.
 Letting runs pass all paused rules would give wrong answers after a write. So there only timed rules are paused, and runs pass those.
 
+## Found after it was built
+
+- **A state was saved with the next program.** A fresh version's reply names the revision of its own time, and the version may have closed before the switch. A standby of such a point fired a rule that its original had not had, in one seed of 300 with tiers. A single backup waits for the switch before it asks, and the follower now does too. The simulator checks each point's revision.
+- **A rival went on for good.** It had started so slowly that its next number was already deleted, so its conditional create succeeded. A commit now also lists the bases, since a step is deleted only behind a later one.
+- **The minute's look missed the parts of steps.** Each step now names the last one before it that has parts.
+
+## Measurements
+
+Three nodes, the driver and the follower shared 12 cores of a machine whose disk other work used. The target was a folder on that disk. `tools/backup/Cost.java` drove a bank of 22 million accounts, 1.1 GB.
+
+| At 5,000 transfers a second, two rounds of 45 s | Alone | Followed |
+|---|--:|--:|
+| Transfers a second | 4,999 and 4,998 | 5,000 and 5,003 |
+| A batch's wait for its receipt, p99 | 44 and 45 ms | 43 and 41 ms |
+| The nodes' cores | 3.07 and 2.81 | 3.49 and 2.70 |
+| The follower's cores | | 0.03 and 0.02 |
+| The worst lag | | 1.07 and 1.06 s |
+
+The whole state was 324 MB, and was saved 2.8 s after the command began. The cost is below the noise of these rounds, which is over 5% for the cores.
+
+**Flat out the target is missed.** The first two pairs of 10 s gave 193,000 and 254,000 transfers a second alone, and 215,000 twice when followed. Six further pairs gave 167, 160, 209, 199, 175 and 93 thousand alone, and 128, 148, 171, 158, 105 and 84 followed: 21% less. The worst lag was 2.1 s.
+I guessed at the comparison of pages, or at old pages that the collector must keep. To tell, five rounds of 7 s on 5 million accounts, with all files in memory, added one thing at a time:
+
+| Once a second | Thousands a second | Mean |
+|---|---|--:|
+| Nothing (ten rounds) | 167 to 260 | 209 |
+| A fresh version, and no more | 131, 158, 179, 186, 243 | 180 |
+| That and its pins | 152, 201, 157, 193, 210 | 183 |
+| The whole follower | 151, 204, 178, 174, 202 | 182 |
+| The whole follower, every 2 s | 168, 219, 155, 209, 197 | 190 |
+
+Both guesses were wrong: the cut alone costs as much as the whole follower. It took 0.1 to 0.4 s to close under that load, and the cores were not all busy. Any reader that asks for a fresh snapshot each second pays the same. What stands in the way is therefore the cut of a saturated free-running space.
+
+Meridian had 10 million edges, 20,000 updates and 25,000 lookups a second, for one pair of runs of 30 s. Every checked answer was right.
+
+| | Alone | Followed |
+|---|--:|--:|
+| Freshness, p99 | 274 ms | 272 ms |
+| Acknowledgements, p99 | 11 ms | 19 ms |
+| Pair lookups, p99 | 3.5 ms | 4.0 ms |
+| The nodes' cores | 2.0 | 2.1 |
+| The worst lag, after the first base | | 1.17 s |
+
+Its base was 354 MB, and a step about 3.3 MB. I did not find out whether the acknowledgements waited for the target's syncs on the shared disk.
+
 ## The counter-examples
 
 | Shortcut | Test in `ContinuousBackupTest` |
@@ -51,6 +96,6 @@ Letting runs pass all paused rules would give wrong answers after a write. So th
 
 ## Left
 
-- A restore rebuilds one partition at a time, on one thread.
+- A restore rebuilds one partition at a time, on one thread. The bank's 34.6 million tuples took 100 s into one node, on seven busy cores.
 - Nothing is compressed, and old steps are never merged into longer ones.
 - `DifferenceReader` gives pages to any sink, and `PartitionCopy` turns them into imports for any count of partitions. Together they are the copying half of a repartition. Its last step must also carry leases, which imports drop.

@@ -23,3 +23,15 @@ Only the last was built.
 - Idempotency keys are sent as they come. At 5,000 a second, a promotion would otherwise have five million to import.
 - The first version is fixed when the hidden space is made. The plan's jump of 10^12 would have put the original's later versions just under a multiple of that, which `SkippedVersions` takes for an accepted loss, so Meridian would have asked for a rebuild. It is 10^9.
 - Marks date a bag's rows by their numbers. With another count of partitions a low number can arrive days later, and a timer that a deploy adds would fire early. A space that is being restored now keeps no marks.
+
+## Measurements
+
+Once each, into one node, on seven cores that other work kept busy. The times include the command's start.
+
+| Space | Filling | `promote` |
+|---|--:|--:|
+| A bank of 34.6 million tuples, whose target stood still | 73 s, with 2.9 GB resident in the command | 1.2 s |
+| A small bank, followed through S3 until its cluster was killed | | 1.5 s |
+| Meridian on 300,000 edges | | 2.8 s |
+
+A promoted Meridian gave four routes just as its original had. No standby has been timed under a heavy flow of steps.

@@ -194,7 +194,7 @@ public final class Follower {
     if (ended.isDone()) return;
     long askedNanos = client.network.nanos();
     var _ =
-        onLoop(Futures.guarded(() -> open.reads.fresh(client.settings.timeoutMillis())), this::step)
+        Futures.guarded(this::askAndStep)
             .handleAsync(
                 (saved, failure) -> {
                   long pauseMillis =
@@ -249,24 +249,31 @@ public final class Follower {
     };
   }
 
+  private CompletableFuture<Optional<Point>> askAndStep() {
+    return onLoop(open.reads.fresh(client.settings.timeoutMillis()), this::step);
+  }
+
   private CompletableFuture<Optional<Point>> step(Reply.Version fresh) {
+    BackupFile.Head head = program;
+    if (head == null || head.spec().revision() != fresh.revision()) {
+      return onLoop(learnProgram(), _ -> askAndStep());
+    }
     // Only now has the version closed. An earlier time would let in what was written after it.
     long epochMillis = Math.max(lastMillis + 1, client.network.epochMillis());
-    CompletableFuture<BackupFile.Head> pinned =
-        onLoop(pins.keep(nextNumber, fresh.version()), _ -> programOf(fresh));
     return onLoop(
-        onLoop(pinned, head -> read(head, fresh.version(), epochMillis)),
+        onLoop(pins.keep(nextNumber, fresh.version()), _ -> read(head, fresh.version(), epochMillis)),
         taken ->
             taken.isIdle && epochMillis - lastMillis < IDLE_MILLIS
                 ? completedFuture(Optional.empty())
                 : commit(taken.point).thenApply(Optional::of));
   }
 
-  /** A snapshot must be of the program that is saved with it. */
-  private CompletableFuture<BackupFile.Head> programOf(Reply.Version fresh) {
-    if (program != null && program.spec().revision() == fresh.revision()) {
-      return completedFuture(program);
-    }
+  /**
+   * A snapshot must be of the program that is saved with it. A reply names the revision of its own
+   * time, so that holds only for a version which is asked for after all partitions have switched.
+   */
+  private CompletableFuture<?> learnProgram() {
+    int known = program == null ? 0 : program.spec().revision();
     return client
         .map()
         .thenCompose(map -> {
@@ -274,11 +281,12 @@ public final class Follower {
               map.space(open.partitions.space)
                   .orElseThrow(() -> new Refused(Reason.NOT_FOUND, "the space has been dropped"))
                   .spec();
-          return spec.revision() == fresh.revision()
-              ? Backup.headOf(open, spec, fresh.version(), map)
-              : failedFuture(new Refused(Reason.UNAVAILABLE, "the space is changing its program"));
+          if (spec.revision() == known) {
+            throw new Refused(Reason.UNAVAILABLE, "the space is changing its program");
+          }
+          return client.awaitSwitch(spec).thenCompose(_ -> Backup.headOf(open, spec, 0, map));
         })
-        .thenApplyAsync(head -> program = head, client.network);
+        .thenAcceptAsync(head -> program = head, client.network);
   }
 
   private CompletableFuture<Taken> read(BackupFile.Head head, long version, long epochMillis) {

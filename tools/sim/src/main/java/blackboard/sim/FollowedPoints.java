@@ -1,5 +1,8 @@
 package blackboard.sim;
 
+import blackboard.core.ledger.Meta;
+import blackboard.core.snapshot.Differences;
+import blackboard.core.store.Store;
 import static blackboard.sim.ReplicaSnapshots.REPLIES;
 import static blackboard.sim.ReplicaSnapshots.REQUESTS;
 
@@ -148,11 +151,22 @@ final class FollowedPoints implements Follower.Listener {
             Optional.empty(),
             Optional.empty());
     for (SimNode node : cluster.nodes()) {
-      if (ask(node, group, probe).filter(Reply.Difference.class::isInstance).isPresent()) {
+      if (ask(node, group, probe).orElse(null) instanceof Reply.Difference first) {
+        requireProgramOf(point, first);
         return request -> ask(node, group, request).orElseThrow();
       }
     }
     throw new ReplicaSnapshots.UnavailableException();
+  }
+
+  private static void requireProgramOf(Point point, Reply.Difference firstPage) {
+    var rows = new Store();
+    Differences.apply(firstPage.rows(), rows);
+    int revision = Math.max(1, Meta.of(rows, 0).phase().revision());
+    if (revision < point.spec().revision()) {
+      throw new SimulationFailure(
+          "a state of revision %d was saved with the program of %d".formatted(revision, point.spec().revision()));
+    }
   }
 
   private static Optional<Reply> ask(SimNode node, Group group, Request.Read request) {
