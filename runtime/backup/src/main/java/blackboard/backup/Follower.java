@@ -261,7 +261,8 @@ public final class Follower {
     // Only now has the version closed. An earlier time would let in what was written after it.
     long epochMillis = Math.max(lastMillis + 1, client.network.epochMillis());
     return onLoop(
-        onLoop(pins.keep(nextNumber, fresh.version()), _ -> read(head, fresh.version(), epochMillis)),
+        onLoop(
+            pins.keep(nextNumber, fresh.version()), _ -> read(head, fresh.version(), epochMillis)),
         taken ->
             taken.isIdle && epochMillis - lastMillis < IDLE_MILLIS
                 ? completedFuture(Optional.empty())

@@ -1,8 +1,5 @@
 package blackboard.sim;
 
-import blackboard.core.ledger.Meta;
-import blackboard.core.snapshot.Differences;
-import blackboard.core.store.Store;
 import static blackboard.sim.ReplicaSnapshots.REPLIES;
 import static blackboard.sim.ReplicaSnapshots.REQUESTS;
 
@@ -13,6 +10,9 @@ import blackboard.backup.Target;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Descent;
 import blackboard.core.control.OperatorChanges;
+import blackboard.core.ledger.Meta;
+import blackboard.core.snapshot.Differences;
+import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
@@ -165,7 +165,8 @@ final class FollowedPoints implements Follower.Listener {
     int revision = Math.max(1, Meta.of(rows, 0).phase().revision());
     if (revision < point.spec().revision()) {
       throw new SimulationFailure(
-          "a state of revision %d was saved with the program of %d".formatted(revision, point.spec().revision()));
+          "a state of revision %d was saved with the program of %d"
+              .formatted(revision, point.spec().revision()));
     }
   }
 
