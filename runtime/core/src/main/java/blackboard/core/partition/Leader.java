@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
@@ -89,10 +90,11 @@ final class Leader {
       SpaceSpec spec,
       LeadersSurroundings surroundings,
       Leadership leadership,
-      UncommittedEntries log) {
+      UncommittedEntries log,
+      ReplyIndex replies) {
     this.surroundings = surroundings;
     this.log = log;
-    parts = new LeaderParts(group, spec, surroundings, leadership, log, this::inspection);
+    parts = new LeaderParts(group, spec, surroundings, leadership, log, replies, this::inspection);
     report = new OwnReport(parts);
     dispatcher = new CallDispatcher(parts, report, this::busyNanos);
     proposer = new Proposer(parts, log);

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.admission.Admission;
 import blackboard.core.channel.ChannelPace;
 import blackboard.core.channel.EndMarks;
@@ -76,6 +77,7 @@ final class LeaderParts {
       LeadersSurroundings surroundings,
       Leadership leadership,
       UncommittedEntries log,
+      ReplyIndex replies,
       Supplier<LeaderInspection> inspection) {
     this.surroundings = surroundings;
     room = surroundings.room();
@@ -97,7 +99,7 @@ final class LeaderParts {
     receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
     var overload = new TriggerLimit(context, intake);
-    calls = new Calls(context, term, ledger, outgoing, senders, surroundings, overload, inspection);
+    calls = new Calls(context, term, ledger, outgoing, senders, surroundings, overload, replies, inspection);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
     indexBuilder = new IndexBuilder(context, ledger, surroundings);

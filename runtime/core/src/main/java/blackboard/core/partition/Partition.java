@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.IndexCensus;
@@ -61,6 +62,9 @@ public final class Partition implements Machine {
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);
   private static final long TRIM_MILLIS = 1000;
 
+  /** A follower indexes so many keyed replies at each trim, in about 10 ms. */
+  private static final int REPLIES_PER_TRIM = 1 << 16;
+
   /**
    * Figures for balancing and for status.
    *
@@ -105,6 +109,9 @@ public final class Partition implements Machine {
   private final Footprint footprint;
   private final Practice practice;
   private final LastFigures lastFigures = new LastFigures();
+
+  /** For its next term. A leader takes it away, and adds rows that may never commit. */
+  private ReplyIndex replies = new ReplyIndex();
 
   private EntryHeader position;
   private @Nullable Term term;
@@ -240,6 +247,7 @@ public final class Partition implements Machine {
     practice.dropSample();
     snapshots.forgetAll();
     held.closeAll();
+    replies = new ReplyIndex();
     committed.clear();
   }
 
@@ -299,7 +307,8 @@ public final class Partition implements Machine {
     if (term.revival.isOver()) {
       var room = new LeadersRoom(surroundings, term.leadership, footprint);
       var around = new LeadersSurroundings(surroundings, room);
-      leader = new Leader(group, spec, around, term.leadership, term.log);
+      leader = new Leader(group, spec, around, term.leadership, term.log, replies);
+      replies = new ReplyIndex();
       oldest = new OldestTuples(surroundings, term.log, leader.clockMillis());
       footprint.setOwn(
           PartitionCosts.REPLICA_BYTES + PartitionCosts.leaderBytes(spec.partitions()));
@@ -393,6 +402,9 @@ public final class Partition implements Machine {
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
       askForRunningRevision();
+      if (term == null) {
+        replies.catchUp(committed.store(), REPLIES_PER_TRIM);
+      }
       int fewest = versionsToKeepWhenFull();
       snapshots.trim(isShortOfRoom() ? fewest : Snapshots.USUALLY_KEPT);
       // The node may fill up while this replica is idle, and nothing else would then wake it.
@@ -607,6 +619,7 @@ public final class Partition implements Machine {
     // Nobody reads the old state any more, and a full node could not hold both.
     practice.dropSample();
     snapshots.keepOnlyPinned();
+    replies = new ReplyIndex();
     committed.clear();
     Store restored = committed.applied();
     footprint.setSize(0);

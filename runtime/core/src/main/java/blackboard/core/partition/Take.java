@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.channel.Message;
 import blackboard.core.engine.Engine;
 import blackboard.core.ledger.Meta;
@@ -104,7 +105,7 @@ final class Take implements Leadership {
     phase = Meta.of(state, spec.firstVersion()).phase();
     log = new UncommittedEntries(this, state, this::nanos);
     var room = new LeadersRoom(apart, this, new Footprint(apart.quota()));
-    leader = new Leader(group, spec, new LeadersSurroundings(apart, room), this, log);
+    leader = new Leader(group, spec, new LeadersSurroundings(apart, room), this, log, new ReplyIndex());
     open(Math.max(0, phase.stage()));
     workedNanos = nanos();
   }

@@ -18,21 +18,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replies that no client will ever be done with, such as those under idempotency keys, in the
  * order in which they were given. There may be millions. Filed by their random sessions, each would
- * cost every replica a copy of a cold page; here all go to the last one, and only the leader keeps
- * an index, which it builds from the rows.
+ * cost every replica a copy of a cold page; here all go to the last one, and a {@link ReplyIndex}
+ * finds them.
  *
  * <p>They lie among the rows of {@link Sessions}, which sweeps them, under numbers that no request
  * can have. Each holds a time, a session, a sequence number and a reply.
  */
 final class ReplyLog {
-  private static final long KEY = Long.MAX_VALUE;
-  private static final long FIRST_ROW = Long.MIN_VALUE;
-  private static final int LEAST_SLOTS = 16;
+  static final long KEY = Long.MAX_VALUE;
+  static final long FIRST_ROW = Long.MIN_VALUE;
 
   /** A backup drops a larger reply, which a small node would not accept in one call. */
   private static final int MOST_SAVED_BYTES = 8 << 20;
-
-  private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
   private static final byte[] DROPPED =
       Outgoing.REPLIES.encode(
@@ -46,49 +43,46 @@ final class ReplyLog {
   record Entry(long millis, byte[] reply) {}
 
   private final Store store;
+  private final ReplyIndex index;
+  private boolean hasCaughtUp;
 
-  /**
-   * An open hash table, or empty until it is needed. A slot has half of a hash, and how far its row
-   * is past {@link #baseRow}. Slots of rows that were swept stay until it is next built.
-   */
-  private long[] slots = {};
-
-  private int usedSlots;
-  private long baseRow;
-  private long nextRow;
-
-  ReplyLog(Store store) {
+  /** The index is this log's from now on. It may be empty, or behind. */
+  ReplyLog(Store store, ReplyIndex index) {
     this.store = store;
+    this.index = index;
   }
 
   /** The latest, since an id is used again once its key has been forgotten. */
   @Nullable Entry find(RequestId id) {
     prepare();
-    long hash = hash(id.session(), id.sequence());
-    Entry latest = null;
-    for (int at = home(hash); slots[at] != 0; at = next(at)) {
-      byte[] row =
-          ((slots[at] ^ hash) & HASH_BITS) == 0
-              ? store.get(Trees.SESSIONS, KEY, KEY, baseRow + (slots[at] & ~HASH_BITS))
-              : null;
-      if (row != null) {
-        var in = new Input(row);
-        if (readSession(in).equals(id.session()) && in.varLong() == id.sequence()) {
-          latest = new Entry(new Input(row).varLong(), in.raw(in.remaining()));
-        }
-      }
-    }
-    return latest;
+    long[] latest = {FIRST_ROW};
+    index.forEachRow(
+        hash(id.session(), id.sequence()),
+        row -> {
+          byte[] bytes = row > latest[0] ? bytesAt(store, row) : null;
+          if (bytes != null) {
+            var in = new Input(bytes);
+            if (readSession(in).equals(id.session()) && in.varLong() == id.sequence()) {
+              latest[0] = row;
+            }
+          }
+        });
+    byte[] bytes = latest[0] == FIRST_ROW ? null : bytesAt(store, latest[0]);
+    return bytes == null ? null : new Entry(new Input(bytes).varLong(), replyAt(store, latest[0]));
   }
 
   /** The row of the next reply that is added. */
   long nextRow() {
     prepare();
-    return nextRow;
+    return index.nextRow();
+  }
+
+  static byte @Nullable [] bytesAt(Store store, long row) {
+    return store.get(Trees.SESSIONS, KEY, KEY, row);
   }
 
   static byte[] replyAt(Store store, long row) {
-    var in = new Input(Objects.requireNonNull(store.get(Trees.SESSIONS, KEY, KEY, row)));
+    var in = new Input(Objects.requireNonNull(bytesAt(store, row)));
     var _ = readSession(in);
     long _ = in.varLong();
     return in.raw(in.remaining());
@@ -137,59 +131,32 @@ final class ReplyLog {
     row.fixedLong(id.session().low());
     row.varLong(id.sequence());
     row.raw(reply);
-    store.put(Trees.SESSIONS, KEY, KEY, nextRow, row.toArray());
-    index(hash(id.session(), id.sequence()), nextRow);
+    store.put(Trees.SESSIONS, KEY, KEY, index.nextRow(), row.toArray());
+    index.add(hash(id.session(), id.sequence()), index.nextRow(), store);
   }
 
   /** Gives up an index that is far larger than what is left needs. */
   void swept() {
-    if (slots.length > LEAST_SLOTS * (store.rowCount(Trees.SESSIONS) + 1)) {
-      slots = new long[0];
+    if (index.isOversized(store)) {
+      index.catchUp(store, Long.MAX_VALUE);
     }
   }
 
   private void prepare() {
-    if (usedSlots < slots.length / 4 * 3) {
-      return;
+    if (!hasCaughtUp) {
+      hasCaughtUp = true;
+      index.catchUp(store, Long.MAX_VALUE);
     }
-    slots = new long[Math.toIntExact(LEAST_SLOTS + 2 * store.rowCount(Trees.SESSIONS))];
-    usedSlots = 0;
-    nextRow = FIRST_ROW + 1;
-    baseRow = FIRST_ROW;
-    store.scanAt(
-        Trees.SESSIONS,
-        KEY,
-        KEY,
-        FIRST_ROW,
-        row -> {
-          if (row.row() >= Sessions.FLOOR) {
-            return false;
-          }
-          if (usedSlots == 0) {
-            baseRow = row.row() - 1;
-          }
-          var in = new Input(row.bytes());
-          index(hash(readSession(in), in.varLong()), row.row());
-          return true;
-        });
   }
 
-  private void index(long hash, long row) {
-    int at = home(hash);
-    while (slots[at] != 0) {
-      at = next(at);
-    }
-    slots[at] = (hash & HASH_BITS) | (row - baseRow);
-    usedSlots++;
-    nextRow = row + 1;
+  static long hashOf(byte[] row) {
+    var in = new Input(row);
+    return hash(readSession(in), in.varLong());
   }
 
-  private int home(long hash) {
-    return (int) (((hash & ~HASH_BITS) * slots.length) >>> Integer.SIZE);
-  }
-
-  private int next(int at) {
-    return at + 1 == slots.length ? 0 : at + 1;
+  /** Tells a row from any other that has had its number. */
+  static long fingerprintOf(byte[] row) {
+    return hashOf(row) + new Input(row).varLong();
   }
 
   private static Key readSession(Input row) {

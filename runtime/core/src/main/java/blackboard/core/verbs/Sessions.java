@@ -79,9 +79,13 @@ final class Sessions {
   }
 
   Sessions(Context context) {
+    this(context, new ReplyIndex());
+  }
+
+  Sessions(Context context, ReplyIndex replies) {
     this.context = context;
     this.store = context.store;
-    this.replyLog = new ReplyLog(store);
+    this.replyLog = new ReplyLog(store, replies);
   }
 
   /** Whether a call without an idempotency key has been served. */

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionsTest {
   private record Given(RequestId id, byte[] reply, long millis) {}
@@ -75,6 +77,37 @@ class SessionsTest {
     Given first = given.getFirst();
     sessions.record(first.id(), first.reply());
     assertThat(replyTo(first.id())).isEqualTo(first.reply());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 1000})
+  void aFollowersIndexServesItsTermHoweverFarBehindAndWhateverWasSwept(int rowsAtATime) {
+    var random = new SplittableRandom(rowsAtATime);
+    var followers = new ReplyIndex();
+    List<Given> given = new ArrayList<>();
+    for (int i = 0; i < 20_000; i++) {
+      context.clockMillis += random.nextInt(1000);
+      var id = new RequestId(new Key(random.nextInt(100), 0), i, 0, 0);
+      byte[] reply = {0, (byte) i};
+      sessions.record(id, reply);
+      given.add(new Given(id, reply, context.clockMillis));
+      sessions.sweep();
+      if (random.nextInt(30) == 0) {
+        followers.catchUp(context.store, rowsAtATime);
+      }
+      if (random.nextInt(3000) == 0) {
+        // The log empties, and so numbers its rows afresh.
+        while (!context.store.isEmpty(Trees.SESSIONS)) {
+          context.clockMillis += 1000;
+          sessions.sweep();
+        }
+      } else if (random.nextInt(1000) == 0) {
+        sessions = new Sessions(context, followers);
+        followers = new ReplyIndex();
+        given.removeIf(it -> context.clockMillis - it.millis() > Timings.IDEMPOTENCY_MILLIS);
+        given.forEach(it -> assertThat(replyTo(it.id())).isEqualTo(it.reply()));
+      }
+    }
   }
 
   @Test
