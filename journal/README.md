@@ -129,6 +129,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Meridian on 4, 16 and 64 machines: twice a step, not three times](meridian-on-many-machines.md)
 - [Fewer packets for small machines](small-machines.md)
 - [Four times the machines](four-times-the-machines.md)
+- [Sixteen small nodes](sixteen-small-nodes.md)
+- [Who goes first](who-goes-first.md)
+- [A door's first answer](a-doors-first-answer.md)
 - [Doors that take all traffic](doors.md)
 - [A layout for each graph](a-layout-for-each-graph.md)
 - [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
@@ -137,6 +140,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What a revocation can reach](limits-of-a-revocation.md)
 - [Reloading certificates](reloading-certificates.md)
 - [A thousand nodes under churn](a-thousand-nodes-under-churn.md)
+- [A thousand nodes at full load](a-thousand-nodes-at-full-load.md)
 - [Nodes that all start alike](creating-a-cluster.md)
 - [What to measure for alerts](alerts.md)
 - [Level 6, and the end of 0.4.0's processes](opening-level-6.md)

@@ -22,3 +22,9 @@ There are three ranks, and each lets a lower one in after four turns.
 | Third | Followers, and all else |
 
 The runtime knows nothing of doors, but it knows the tiers' sizes. A space whose first tier is the widest keeps the order that it had.
+
+## What it gained
+
+**No gain is shown.** The runs before and after were on different machines, and the later ones were noisier. At 750,000 a second the last door still waited 7 ms to begin and 4 between its batches, against 6 and 3 at 1,000,000 before.
+Handovers of 400 to 800 ms remained, so the guess that they waited for a worker was wrong, or is not the whole cause. Half of the doors' slow ones were [something else](a-doors-first-answer.md).
+It is kept because a door behind the subtrees is the reverse of what the ranks were made for.
