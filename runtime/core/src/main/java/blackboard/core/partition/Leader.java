@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
@@ -23,6 +22,7 @@ import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.wire.Group;
 import blackboard.wire.Timeline;
 import blackboard.wire.space.Reply;

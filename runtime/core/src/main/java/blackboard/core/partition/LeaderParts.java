@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.admission.Admission;
 import blackboard.core.channel.ChannelPace;
 import blackboard.core.channel.EndMarks;
@@ -24,6 +23,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.verbs.TriggerLimit;
 import blackboard.program.Schema;
 import blackboard.wire.FormatChange;
@@ -99,7 +99,9 @@ final class LeaderParts {
     receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
     var overload = new TriggerLimit(context, intake);
-    calls = new Calls(context, term, ledger, outgoing, senders, surroundings, overload, replies, inspection);
+    calls =
+        new Calls(
+            context, term, ledger, outgoing, senders, surroundings, overload, replies, inspection);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
     indexBuilder = new IndexBuilder(context, ledger, surroundings);

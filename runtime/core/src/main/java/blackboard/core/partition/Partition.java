@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.IndexCensus;
@@ -33,6 +32,7 @@ import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.DoubtList;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Envelope;

@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.channel.Message;
 import blackboard.core.engine.Engine;
 import blackboard.core.ledger.Meta;
@@ -17,6 +16,7 @@ import blackboard.core.room.Quota;
 import blackboard.core.room.SpaceDelays;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.ReplyIndex;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.Timeline;
@@ -105,7 +105,8 @@ final class Take implements Leadership {
     phase = Meta.of(state, spec.firstVersion()).phase();
     log = new UncommittedEntries(this, state, this::nanos);
     var room = new LeadersRoom(apart, this, new Footprint(apart.quota()));
-    leader = new Leader(group, spec, new LeadersSurroundings(apart, room), this, log, new ReplyIndex());
+    leader =
+        new Leader(group, spec, new LeadersSurroundings(apart, room), this, log, new ReplyIndex());
     open(Math.max(0, phase.stage()));
     workedNanos = nanos();
   }

@@ -72,7 +72,9 @@ public final class ReplyIndex {
     nextRow = row + 1;
   }
 
-  /** A slot's hash gives its place, so this reads no rows, and goes through both tables in order. */
+  /**
+   * A slot's hash gives its place, so this reads no rows, and goes through both tables in order.
+   */
   private void resize(long row, Store store) {
     Row first = store.firstAt(Trees.SESSIONS, ReplyLog.KEY, ReplyLog.KEY, ReplyLog.FIRST_ROW);
     long firstRow = first == null ? row : first.row();
