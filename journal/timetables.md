@@ -81,3 +81,26 @@ That is not like for like. Without a map GraphHopper had no streets on which to 
 On Cairns, 1,000 journeys on five days, with half the trips late or cancelled, equalled a connection scan that read the feed by itself, both before and after the changes to the search.
 
 On Utrecht's map, a journey between positions took 4.5 ms, and 13 ms with a drive within 3 km and geometry. Walks of 300 to 900 m were 1.7 times the straight line at the median and 3.9 times at p90, which is what the lack of footpaths costs.
+
+## What a report costs the collector
+
+The 45 ms above were mostly the busy machine. On 12 reserved cores the same build gave 19.6 and 22.2 ms. The mirror's encoding of whole keys was no longer involved, since the log of changes had ended it.
+
+I expected the sorting of convoys to be the cost, and it was two fifths of a search. But searches took only 0.6 of the service's 3.6 cores, and the collector 1.8. A report lives for 25 s, so it is marked again at many young collections, and each kept its decoded message: about ten objects, needed only if the timetable is replaced. The service now reads the reports from the cluster again in that case.
+
+| Build | The service's cores | A delay shows, p50 and p99 | A journey, p50 and p99 |
+|---|--:|--:|--:|
+| Before, two runs | 3.62, 3.67 | 71 and 226; 80 and 253 | 8.5 and 19.6; 8.8 and 22.2 |
+| Only a report's placement is kept | 2.26 | 74 and 771 | 8.4 and 17.6 |
+| And runs are found and sorted through arrays of numbers | 2.02 | 51 and 164 | 7.4 and 15.5 |
+
+The last two rows are one run each, and I do not know why one had 771 ms. A young collection fell from 0.75 s to 0.18 s. Of a search, sorting convoys still takes three tenths, and finding a stop's walks for the first time a seventh.
+
+## Beside GraphHopper, with streets
+
+The comparison above gave GraphHopper no streets. This one gave both the made-up city with a street grid through its stops, and asked for journeys between positions, on a busy machine. Both found every journey, and Meridian's took 1 to 2% longer at the median. Cells are three batches after one to warm up.
+
+| | Requests in a batch | CPU for a request | Median wait |
+|---|--:|--:|--:|
+| Meridian, with the foot profile | 1,000 | 3.4 to 4.0 ms | 3.0 to 4.0 ms |
+| GraphHopper 11 | 39 to 92 | 214 to 537 ms | 48 to 54 ms |
