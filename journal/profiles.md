@@ -35,9 +35,11 @@ Three things needed care.
 | Send the car's order along | The service learns only a run, and two requests in one run are ordered at the cell. A ticket for each request needs a version on every edge, in the car's space too. |
 | Check before acknowledging | It adds a run to every acknowledgement, and on a busy edge it would "mend" rows that are merely on their way. |
 | Check each request's edges a second later | It misses a service that dies, and adds work to the path of every write. |
-| **Services sweep both caches** (`Concord`) | It has no state and covers every cause, a restore included. A difference must last a second, and is then settled like a loader's copy. It takes a tenth of a core at most, so it is slow on a large map. |
+| **Services sweep both caches** (`Concord`) | It has no state and covers every cause, a restore included. A difference must last a second, and is then mended. It takes a tenth of a core at most, so it is slow on a large map. |
 
 The 200 edges now agree within five seconds. An incident for one profile got an id of its own for this, so that the sweep can tell it from one that the car has ended.
+
+**A mend must not undo a confirmed row.** The sweep first wrote the car's value as a loader does, and checked afterwards. I thought that the second's wait made a race unlikely. But a paused service holds a request between the spaces for that long, and the tester saw a fresh lookup go back to an older weight in 4 of 4 runs. "Apply only if the edge still has this value" would not do, since a road that is closed and opened again has the same value. So a mend now marks the edge, then reads the car, and then sends a row that applies only if the mark is still there; any feed's row takes it off. The mark is in spare bits of the edge's time of observation, so a cell without such times pays nothing. Incidents have a table of marks. The copy after a release goes the same way, since that profile is being served.
 
 A truck's live speed is capped at its top speed. Never letting traffic beat the map's own speed would also respect `maxspeed:hgv`, but the map's speeds are cautious, and a van would then differ from a car on every free road.
 

@@ -52,6 +52,10 @@ final class FeedRig implements AutoCloseable {
 
   /** Loads a profile beside the car, or releases its map. */
   void load(ProfileFile file, Path map, Consumer<String> progress) {
+    load(file, map, 2, progress);
+  }
+
+  void load(ProfileFile file, Path map, int partitions, Consumer<String> progress) {
     Profile profile = file.profile();
     var list = new ProfileList(node.client(), SPACE, progress);
     var entry =
@@ -67,7 +71,7 @@ final class FeedRig implements AutoCloseable {
             _ -> {});
     Graph graph = HeapMaps.of(stored);
     list.begin(entry);
-    new Loader(node.client(), list.spaceOf(profile.name()), Deployment.withPartitions(2), progress)
+    new Loader(node.client(), list.spaceOf(profile.name()), Deployment.withPartitions(partitions), progress)
         .load(graph, List.of(), true);
     list.finish(entry, graph.edgeCount());
   }

@@ -3,6 +3,12 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import meridian.index.release.SharedTraffic;
+import meridian.index.MeridianSpace;
+import blackboard.client.Space;
+import java.util.Set;
+import java.util.Optional;
+import java.util.ArrayDeque;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -160,7 +166,7 @@ class ProfilesTest {
   /** A service of the truck's space alone stands for requests that reached it in another order. */
   @Test
   void whatHasComeToDifferIsMadeAsTheCarHasIt() throws Exception {
-    rig.load(TRUCK, start(town("")), _ -> {});
+    rig.load(TRUCK, start(town("")), MeridianSpace.LEAST_PARTITIONS_FOR_DOORS, _ -> {});
     rig.ok("POST /v1/traffic", "1,2,closed 2,3,90000 1,5,70000");
     rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[3,4]]}");
     rig.ok("PUT /v1/incidents/weak?profile=truck", "{\"edges\":[[4,3]]}");
@@ -173,6 +179,38 @@ class ProfilesTest {
     assertThat(trucksTraffic()).isNotEqualTo(wanted);
     rig.serve(FeedRig.SPACE, true, _ -> {});
     while (!trucksTraffic().equals(wanted)) Thread.sleep(200);
+  }
+
+  /** A mend reads the clock while it reads the car, so the feed goes on just after that. */
+  @Test
+  void aMendUndoesNothingThatTheFeedHasConfirmedMeanwhile() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    rig.ok("POST /v1/speeds?ttl=9000", "1,2,10");
+    rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[3,4]],\"ttl\":9000}");
+    rig.serve(FeedRig.SPACE + "-truck", false, _ -> {});
+    rig.ok("POST /v1/traffic", "1,2,70000");
+    rig.ok("DELETE /v1/incidents/crash", "");
+    rig.serve(_ -> {});
+    List<JsonNode> before = trucksTraffic();
+    var client = rig.node.client();
+    Space truck = MeridianSpace.open(client, client.find(FeedRig.SPACE + "-truck").orElseThrow());
+    var feed =
+        new ArrayDeque<Runnable>(
+            List.of(
+                () -> rig.ok("DELETE /v1/incidents/crash", ""),
+                () -> rig.ok("POST /v1/traffic", "1,2,70000")));
+    SharedTraffic.mend(
+        rig.space(),
+        truck,
+        90,
+        Set.of(new SharedTraffic.Ends(1, 2)),
+        Set.of(Incidents.idOf("crash")),
+        () -> {
+          Optional.ofNullable(feed.poll()).ifPresent(Runnable::run);
+          return 0;
+        });
+    assertThat(feed).isEmpty();
+    assertThat(trucksTraffic()).isEqualTo(before);
   }
 
   private List<JsonNode> trucksTraffic() {

@@ -61,6 +61,23 @@ final class Annotator {
   }
 
   long observedMillis(int slot) {
+    return observedAndMark(slot) & Annotations.TIME_MASK;
+  }
+
+  /** The token of the mend that has marked an edge, or 0. */
+  long mark(int slot) {
+    return observedAndMark(slot) >>> Annotations.TIME_BITS;
+  }
+
+  void setMark(int slot, long token) {
+    setObservedAndMark(slot, (token << Annotations.TIME_BITS) | observedMillis(slot));
+  }
+
+  void setObserved(int slot, long millis) {
+    setObservedAndMark(slot, (mark(slot) << Annotations.TIME_BITS) | (millis & Annotations.TIME_MASK));
+  }
+
+  private long observedAndMark(int slot) {
     if (storedObserved != null) {
       return slot < storedObserved.length() ? storedObserved.get(slot) : 0;
     }
@@ -83,17 +100,17 @@ final class Annotator {
     ends[slot] = (int) second;
   }
 
-  void setObserved(int slot, long millis) {
-    if (millis == observedMillis(slot)) {
+  private void setObservedAndMark(int slot, long bits) {
+    if (bits == observedAndMark(slot)) {
       return;
     }
     if (storedObserved != null && storedObserved.length() > 0) {
-      storedObserved.set(slot, millis);
+      storedObserved.set(slot, bits);
       return;
     }
     rewrite();
     observed = observed.length > 0 ? observed : new long[slotCount(shape)];
-    observed[slot] = millis;
+    observed[slot] = bits;
   }
 
   /** After the timer has fired, sets it for the first end that is left. */

@@ -1,5 +1,11 @@
 package meridian.index.release;
 
+import meridian.rules.IncidentMend;
+import meridian.rules.Edit;
+import meridian.rules.Change;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.concurrent.ThreadLocalRandom;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -94,6 +100,9 @@ public final class SharedTraffic {
   private final Side own;
   private final double topSpeed;
 
+  /** That of the mend in progress, or 0. */
+  private int token;
+
   /** What has ended by this time is no fact, though its timer may be late. */
   private final LongSupplier epochMillis;
 
@@ -119,7 +128,7 @@ public final class SharedTraffic {
         CarryOver.copyMarks(car, own);
         settle(copier.new Incidents(), (_, _) -> false);
       }
-      copier.copyEdges(progress);
+      copier.copyEdges(isNew, progress);
       copier.car.requireSound();
       copier.own.requireSound();
     }
@@ -136,26 +145,82 @@ public final class SharedTraffic {
     try (Mirror cars = car.mirror(CACHE_BYTES, LeftTraffic.TABLES);
         Mirror owns = own.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
       var mender = new SharedTraffic(Side.of(car, cars), Side.of(own, owns), topSpeed, epochMillis);
-      mend(mender.new Incidents(), incidents);
-      long[] cells = Release.readLatest(cars, view -> cellsOf(edges, view));
-      Set<Ends> mended = mend(mender.speedsIn(cells, true), edges);
-      mended.addAll(mend(mender.closuresIn(cells), edges));
-      return mended;
+      mender.mendIncidents(incidents);
+      return mender.mendEdges(edges);
     }
   }
 
-  private static <K, V> Set<K> mend(Facts<K, V> facts, Set<K> keys) {
-    Map<K, Optional<V>> copies = new HashMap<>();
-    if (!keys.isEmpty()) {
-      Map<K, V> cars = facts.cars();
-      Map<K, V> own = facts.own(keys);
-      keys.stream()
-          .filter(key -> !find(cars, key).equals(find(own, key)))
-          .forEach(key -> copies.put(key, find(cars, key)));
+  /**
+   * A profile that is served must never go back to an older row. So its edges are marked before the
+   * car is read, and a copy applies only where no feed has taken the mark off since.
+   */
+  private Set<Ends> mendEdges(Set<Ends> edges) {
+    if (edges.isEmpty()) {
+      return Set.of();
     }
-    Set<K> mended = new HashSet<>(copies.keySet());
-    save(facts, copies);
-    return mended;
+    long[] cells = Release.readLatest(car.mirror(), view -> cellsOf(edges, view));
+    Edges speeds = speedsIn(cells, true);
+    Edges closures = closuresIn(cells);
+    token = ThreadLocalRandom.current().nextInt(1, Edit.Traffic.TOKEN_END);
+    speeds.write(
+        edges.stream().map(it -> new Row(it.from, it.to, Edit.Traffic.MARK, Stamp.NONE)).toList(),
+        false);
+    Map<Ends, Optional<Row>> weights = differences(speeds, edges);
+    Map<Ends, Optional<Row>> closed = differences(closures, edges);
+    Map<Ends, Row> cars = closures.cars();
+    // A weight lifts a closure, so that follows it in the same tuple. A stop lifts none.
+    weights.keySet().forEach(edge -> closed.put(edge, find(cars, edge)));
+    List<Row> rows = new ArrayList<>(speeds.rows(weights, false));
+    rows.addAll(closures.rows(closed, false));
+    speeds.write(speeds.rows(weights, true), true);
+    speeds.write(rows, false);
+    return closed.keySet();
+  }
+
+  private static <K, V> Map<K, Optional<V>> differences(Facts<K, V> facts, Set<K> keys) {
+    Map<K, V> cars = facts.cars();
+    Map<K, V> own = facts.own(keys);
+    Map<K, Optional<V>> copies = new HashMap<>();
+    keys.stream()
+        .filter(key -> !find(cars, key).equals(find(own, key)))
+        .forEach(key -> copies.put(key, find(cars, key)));
+    return copies;
+  }
+
+  private void mendIncidents(Set<Long> ids) {
+    if (ids.isEmpty()) {
+      return;
+    }
+    long mark = ThreadLocalRandom.current().nextLong();
+    var incidents = new Incidents();
+    for (long id : ids) {
+      own.space().write(new IncidentMend(mark, true, incidents.report(id, Optional.empty())));
+    }
+    own.space().freshVersion();
+    Map<Long, Closing> cars = incidents.cars();
+    for (long id : ids) {
+      own.space().write(new IncidentMend(mark, false, incidents.report(id, find(cars, id))));
+    }
+  }
+
+  /** A mend's rows each follow its token. */
+  private void send(List<Record> changes) {
+    List<Record> all = token == 0 ? changes : changes.stream().map(this::withToken).toList();
+    own.space().write(MeridianSpace.throughDoors(own.space().spec(), own.map().map(), all));
+  }
+
+  private Record withToken(Record tuple) {
+    var change = (Change) tuple;
+    var rows = (Edit.Traffic) change.edit();
+    return new Change(
+        change.cell(),
+        new Edit.Traffic(
+            LongStream.concat(LongStream.of(token), LongStream.of(rows.from())).toArray(),
+            LongStream.concat(LongStream.of(0), LongStream.of(rows.to())).toArray(),
+            IntStream.concat(IntStream.of(Edit.Traffic.MENDING), IntStream.of(rows.weights()))
+                .toArray()),
+        change.feed(),
+        false);
   }
 
   private static long[] cellsOf(Collection<Ends> edges, MirrorView view) {
@@ -208,16 +273,30 @@ public final class SharedTraffic {
   }
 
   /** Taking a speed away also lifts a closure, so those come second. */
-  private void copyEdges(Consumer<String> progress) {
+  private void copyEdges(boolean isNew, Consumer<String> progress) {
     long[] cells = car.cells();
     var pace = new Pace(progress, "copying the car's traffic", cells.length);
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
-      settle(
-          speedsIn(some, false),
-          (cars, known) -> cars.stamp().observedMillis() > known.stamp().observedMillis());
-      settle(closuresIn(some), (_, _) -> false);
+      if (isNew) {
+        settle(
+            speedsIn(some, false),
+            (cars, known) -> cars.stamp().observedMillis() > known.stamp().observedMillis());
+        settle(closuresIn(some), (_, _) -> false);
+      } else {
+        Set<Ends> lacking = lacking(speedsIn(some, true));
+        lacking.addAll(lacking(closuresIn(some)));
+        var _ = mendEdges(lacking);
+      }
       pace.advance(some.length);
     }
+  }
+
+  private static Set<Ends> lacking(Edges facts) {
+    Set<Ends> edges = new HashSet<>(facts.cars().keySet());
+    if (!edges.isEmpty()) {
+      edges.removeAll(facts.own(edges).keySet());
+    }
+    return edges;
   }
 
   /** A speed gives way to a later measurement, and a weight does not, but it lifts a closure. */
@@ -270,20 +349,22 @@ public final class SharedTraffic {
 
     @Override
     public void write(Map<Ends, Optional<Row>> facts) {
-      List<Row> speeds = new ArrayList<>();
-      List<Row> others = new ArrayList<>();
-      facts.forEach((edge, row) ->
-          (row.filter(isSpeed).isPresent() ? speeds : others)
-              .add(row.orElse(new Row(edge.from, edge.to, undoing, Stamp.NONE))));
-      write(speeds, true);
-      write(others, false);
+      write(rows(facts, true), true);
+      write(rows(facts, false), false);
+    }
+
+    private List<Row> rows(Map<Ends, Optional<Row>> facts, boolean speeds) {
+      return facts.entrySet().stream()
+          .filter(it -> it.getValue().filter(isSpeed).isPresent() == speeds)
+          .map(it -> it.getValue().orElse(new Row(it.getKey().from, it.getKey().to, undoing, Stamp.NONE)))
+          .toList();
     }
 
     private void write(List<Row> rows, boolean feed) {
       List<Record> changes =
           Release.readLatest(
               own.mirror(), view -> EdgeCopies.changes(rows, feed, RoadIndex.of(view)));
-      own.space().write(MeridianSpace.throughDoors(own.space().spec(), own.map().map(), changes));
+      send(changes);
     }
   }
 
@@ -308,12 +389,12 @@ public final class SharedTraffic {
     @Override
     public void write(Map<Long, Optional<Closing>> facts) {
       List<Record> reports = new ArrayList<>();
-      facts.forEach((id, closing) ->
-          reports.add(
-              closing
-                  .map(it -> report(id, it))
-                  .orElseGet(() -> IncidentReport.ending(own.map().map(), id))));
+      facts.forEach((id, closing) -> reports.add(report(id, closing)));
       new Upload(own.space().async()::write, 1).all(reports.stream());
+    }
+
+    private IncidentReport report(long id, Optional<Closing> closing) {
+      return closing.map(it -> report(id, it)).orElseGet(() -> IncidentReport.ending(own.map().map(), id));
     }
 
     private IncidentReport report(long id, Closing it) {
