@@ -20,7 +20,7 @@ The car is now `car.json`. A hash of every segment, weight, copy, street and lin
 | Option | Verdict |
 |---|---|
 | A follower copies the car's changes | One order for all. But it needs a leader among services, a fresh truck's lookup waits for two runs in turn, and roads that only trucks have get no traffic. |
-| **The service writes to the car, and then to the others** | An acknowledgement covers all, and each space judges the rows and the idempotency key by itself. It takes two commits in turn. |
+| **The service writes to the car, and then to the others** | An acknowledgement covers all, and each space judges the rows and the idempotency key by itself. It takes a commit for each, in turn. |
 
 Three things needed care.
 
@@ -41,6 +41,8 @@ The 200 edges now agree within five seconds. An incident for one profile got an 
 
 **A mend must not undo a confirmed row.** The sweep first wrote the car's value as a loader does, and checked afterwards. I thought that the second's wait made a race unlikely. But a paused service holds a request between the spaces for that long, and the tester saw a fresh lookup go back to an older weight in 4 of 4 runs. "Apply only if the edge still has this value" would not do, since a road that is closed and opened again has the same value. So a mend now marks the edge, then reads the car, and then sends a row that applies only if the mark is still there; any feed's row takes it off. The mark is in spare bits of the edge's time of observation, so a cell without such times pays nothing. Incidents have a table of marks. The copy after a release goes the same way, since that profile is being served.
 
+A road that only trucks have keeps its rows only in their spaces, so a new profile also copies from those that were loaded before it. For that, services write to the profiles in the order of their loading, where they first wrote to all at once.
+
 A truck's live speed is capped at its top speed. Never letting traffic beat the map's own speed would also respect `maxspeed:hgv`, but the map's speeds are cautious, and a van would then differ from a car on every free road.
 
 ## Proof
@@ -59,3 +61,16 @@ Lengths were compared on 400 trips between buildings on each map. GraphHopper 11
 | Foot | 100, 96, 96%; 0.98 to 0.99 | 44, 99, 90%; 0.90, 1.00, 1.00 | 46, 94, 85% |
 
 GraphHopper's bike prefers quiet roads, and ours takes the quickest. OSRM found only 224 walks in Utrecht, and both others 400. In Andorra, Meridian found no walk for 11 trips and no ride for 7, against GraphHopper's 18 and 7 and OSRM's none; 93 of that map's primary ways have `foot=no`.
+
+## Costs
+
+On Utrecht, three nodes of four partitions a profile, one service and one client shared six cores. Each load ran once, in a new process, and the other figures are three batches.
+
+| Profile | Edges | Loading | Cache | The service's CPU for a route with steps |
+|---|--:|--:|--:|--:|
+| Car | 66,607 | 23.5 s | 10 MiB | 1.06 to 1.61 ms |
+| Truck | 66,059 | 21.2 s | 10 MiB | 1.08 to 1.14 ms |
+| Bike | 119,662 | 19.3 s | 12 MiB | 0.96 to 1.07 ms |
+| Foot | 132,338 | 19.0 s | 13 MiB | 0.97 to 1.23 ms |
+
+A request of 20 speeds was acknowledged in 4.2 to 6.5 ms at the median with the car alone, in 4.5 to 5.1 ms once bike and foot were loaded, and in 6.0 to 6.6 ms with the truck too. The service was still warming up in the first batches. Without profiles, a write costs one more read of a cached key; I did not time the main job for that.

@@ -2,6 +2,7 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Comparator;
 import blackboard.client.Blackboard;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
@@ -205,7 +206,7 @@ final class Profiles implements AutoCloseable {
         .atLeast(run - ProfileRow.NOTICE_RUNS, Writer.PATIENCE)
         .thenCompose(view -> view.compute(Profiles::listed))
         .thenCompose(rows ->
-            allOpened(rows.stream().filter(it -> it.isFed() && !wasCopied(run, it)).toList()));
+            allOpened(rows.stream().filter(it -> it.isFed() && !wasCopied(run, it)).sorted(Comparator.comparingLong(ProfileRow::fedAfter)).toList()));
   }
 
   /** Those that share the car's traffic, as far as is known here. */

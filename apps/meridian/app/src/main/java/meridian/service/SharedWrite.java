@@ -3,6 +3,7 @@ package meridian.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.ArrayList;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.util.List;
@@ -27,7 +28,7 @@ record SharedWrite(Writer.Outcome outcome, Map<String, Long> profileRuns) {
     return new SharedWrite(outcome, Map.of());
   }
 
-  /** The car must come first, since a loader's copy relies on that. */
+  /** They come after the car and in the order of their loading, since a loader's copy relies on that. */
   static CompletableFuture<SharedWrite> after(
       Writer.Outcome cars,
       HttpCall call,
@@ -38,8 +39,20 @@ record SharedWrite(Writer.Outcome outcome, Map<String, Long> profileRuns) {
         .thenCompose(members ->
             members.isEmpty()
                 ? completedFuture(alone(cars))
-                : Profiles.all(members.stream().map(it -> passOn(it, call, write)).toList())
+                : inTurn(members, call, write)
                     .thenApply(outcomes -> joined(cars, members, outcomes)));
+  }
+
+  private static CompletableFuture<List<Writer.Outcome>> inTurn(
+      List<Member> members, HttpCall call, Function<Member, CompletableFuture<Writer.Outcome>> write) {
+    List<CompletableFuture<Writer.Outcome>> steps = new ArrayList<>();
+    for (Member member : members) {
+      steps.add(
+          steps.isEmpty()
+              ? passOn(member, call, write)
+              : steps.getLast().thenCompose(_ -> passOn(member, call, write)));
+    }
+    return Profiles.all(steps);
   }
 
   /** A refusal would say that nothing was applied, so it becomes a reason to try again. */

@@ -223,13 +223,16 @@ class ProfilesTest {
   }
 
   @Test
-  void aReleaseGivesAProfileTheTrafficOfItsNewRoads() throws Exception {
+  void aReleasedOrLaterProfileGetsTheTrafficOfItsNewRoads() throws Exception {
     rig.load(TRUCK, start(town("maxheight=3")), _ -> {});
     rig.ok("POST /v1/traffic", "1,2,closed 3,2,45000 1,5,99000");
     rig.load(TRUCK, town("maxheight=5").write(folder), _ -> {});
     assertThat(rig.ok("GET /v1/traffic?profile=truck", "").path("rows").valueStream())
         .map(JsonNode::toString)
         .containsExactlyInAnyOrder("[1,2,\"closed\"]", "[3,2,45000]", "[1,5,99000]");
+
+    rig.load(ProfileFile.parse("{\"name\":\"van\",\"like\":\"truck\"}", "van.json"), folder.resolve("map.osm"), _ -> {});
+    assertThat(route("van", 1, 5).path("time").asLong()).as("on the trucks' road").isEqualTo(99_000);
   }
 
   @Test

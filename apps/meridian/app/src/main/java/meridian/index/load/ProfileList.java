@@ -143,8 +143,14 @@ public final class ProfileList {
       } else {
         row = announce(car, row);
       }
-      SharedTraffic.copy(
-          car, require(spaceOf(entry.name())), entry.topSpeed(), fed.isEmpty(), progress);
+      Space own = require(spaceOf(entry.name()));
+      SharedTraffic.copy(car, own, entry.topSpeed(), fed.isEmpty(), progress);
+      for (ProfileRow earlier : served()) {
+        if (earlier.fedAfter() < row.fedAfter()) {
+          SharedTraffic.copyEdges(
+              require(spaceOf(earlier.name())), own, entry.topSpeed(), fed.isEmpty(), progress);
+        }
+      }
     }
     car.write(row.asServed());
     car.freshVersion();

@@ -120,10 +120,24 @@ public final class SharedTraffic {
    */
   public static void copy(
       Space car, Space own, double topSpeed, boolean isNew, Consumer<String> progress) {
+    copy(car, own, topSpeed, isNew, isNew, progress);
+  }
+
+  /**
+   * The same from a profile that services write to before this one, for the roads that the car
+   * lacks. The car lists their incidents.
+   */
+  public static void copyEdges(
+      Space earlier, Space own, double topSpeed, boolean isNew, Consumer<String> progress) {
+    copy(earlier, own, topSpeed, isNew, false, progress);
+  }
+
+  private static void copy(
+      Space car, Space own, double topSpeed, boolean isNew, boolean withLists, Consumer<String> progress) {
     try (Mirror cars = car.mirror(CACHE_BYTES, LeftTraffic.TABLES);
         Mirror owns = own.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
       var copier = new SharedTraffic(Side.of(car, cars), Side.of(own, owns), topSpeed, () -> 0);
-      if (isNew) {
+      if (withLists) {
         // The marks come first, so that the edges have all the rows that they count.
         CarryOver.copyMarks(car, own);
         settle(copier.new Incidents(), (_, _) -> false);
@@ -275,7 +289,7 @@ public final class SharedTraffic {
   /** Taking a speed away also lifts a closure, so those come second. */
   private void copyEdges(boolean isNew, Consumer<String> progress) {
     long[] cells = car.cells();
-    var pace = new Pace(progress, "copying the car's traffic", cells.length);
+    var pace = new Pace(progress, "copying traffic", cells.length);
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
       if (isNew) {
         settle(
