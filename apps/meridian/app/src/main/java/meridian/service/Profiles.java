@@ -2,13 +2,13 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Comparator;
 import blackboard.client.Blackboard;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -206,7 +206,11 @@ final class Profiles implements AutoCloseable {
         .atLeast(run - ProfileRow.NOTICE_RUNS, Writer.PATIENCE)
         .thenCompose(view -> view.compute(Profiles::listed))
         .thenCompose(rows ->
-            allOpened(rows.stream().filter(it -> it.isFed() && !wasCopied(run, it)).sorted(Comparator.comparingLong(ProfileRow::fedAfter)).toList()));
+            allOpened(
+                rows.stream()
+                    .filter(it -> it.isFed() && !wasCopied(run, it))
+                    .sorted(Comparator.comparingLong(ProfileRow::fedAfter))
+                    .toList()));
   }
 
   /** Those that share the car's traffic, as far as is known here. */

@@ -3,9 +3,9 @@ package meridian.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.ArrayList;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +28,10 @@ record SharedWrite(Writer.Outcome outcome, Map<String, Long> profileRuns) {
     return new SharedWrite(outcome, Map.of());
   }
 
-  /** They come after the car and in the order of their loading, since a loader's copy relies on that. */
+  /**
+   * They come after the car and in the order of their loading, since a loader's copy relies on
+   * that.
+   */
   static CompletableFuture<SharedWrite> after(
       Writer.Outcome cars,
       HttpCall call,
@@ -44,7 +47,9 @@ record SharedWrite(Writer.Outcome outcome, Map<String, Long> profileRuns) {
   }
 
   private static CompletableFuture<List<Writer.Outcome>> inTurn(
-      List<Member> members, HttpCall call, Function<Member, CompletableFuture<Writer.Outcome>> write) {
+      List<Member> members,
+      HttpCall call,
+      Function<Member, CompletableFuture<Writer.Outcome>> write) {
     List<CompletableFuture<Writer.Outcome>> steps = new ArrayList<>();
     for (Member member : members) {
       steps.add(

@@ -71,7 +71,11 @@ final class FeedRig implements AutoCloseable {
             _ -> {});
     Graph graph = HeapMaps.of(stored);
     list.begin(entry);
-    new Loader(node.client(), list.spaceOf(profile.name()), Deployment.withPartitions(partitions), progress)
+    new Loader(
+            node.client(),
+            list.spaceOf(profile.name()),
+            Deployment.withPartitions(partitions),
+            progress)
         .load(graph, List.of(), true);
     list.finish(entry, graph.edgeCount());
   }

@@ -3,21 +3,21 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import meridian.index.release.SharedTraffic;
-import meridian.index.MeridianSpace;
 import blackboard.client.Space;
-import java.util.Set;
-import java.util.Optional;
-import java.util.ArrayDeque;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.index.MeridianSpace;
+import meridian.index.release.SharedTraffic;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
@@ -231,8 +231,13 @@ class ProfilesTest {
         .map(JsonNode::toString)
         .containsExactlyInAnyOrder("[1,2,\"closed\"]", "[3,2,45000]", "[1,5,99000]");
 
-    rig.load(ProfileFile.parse("{\"name\":\"van\",\"like\":\"truck\"}", "van.json"), folder.resolve("map.osm"), _ -> {});
-    assertThat(route("van", 1, 5).path("time").asLong()).as("on the trucks' road").isEqualTo(99_000);
+    rig.load(
+        ProfileFile.parse("{\"name\":\"van\",\"like\":\"truck\"}", "van.json"),
+        folder.resolve("map.osm"),
+        _ -> {});
+    assertThat(route("van", 1, 5).path("time").asLong())
+        .as("on the trucks' road")
+        .isEqualTo(99_000);
   }
 
   @Test

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  * Shape.Edges}, or empty if all would be 0.
  *
  * @param endSeconds unsigned
- * @param observedMillis the latest so far; it outlasts the speed, so that no older one follows.
- *     The high bits hold the token of any {@link Edit.Traffic#MARK}
+ * @param observedMillis the latest so far; it outlasts the speed, so that no older one follows. The
+ *     high bits hold the token of any {@link Edit.Traffic#MARK}
  * @param alarmSecond when the cell's {@link Expiry} is due, which is no later than any end; or 0
  */
 public record Annotations(

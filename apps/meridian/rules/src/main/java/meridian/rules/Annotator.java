@@ -74,7 +74,8 @@ final class Annotator {
   }
 
   void setObserved(int slot, long millis) {
-    setObservedAndMark(slot, (mark(slot) << Annotations.TIME_BITS) | (millis & Annotations.TIME_MASK));
+    setObservedAndMark(
+        slot, (mark(slot) << Annotations.TIME_BITS) | (millis & Annotations.TIME_MASK));
   }
 
   private long observedAndMark(int slot) {

@@ -27,8 +27,12 @@ final class FeedForms {
         rows,
         i ->
             (rows.weights()[i] == Edit.Traffic.STAMP && isSecond(rows.from()[i]))
-                || (rows.weights()[i] == Edit.Traffic.MENDING && rows.from()[i] > 0 && rows.from()[i] < Edit.Traffic.TOKEN_END)
-                || ((rows.weights()[i] >= Edit.Traffic.OPEN || rows.weights()[i] == Edit.Traffic.MARK) && isEdgeOf(change.cell(), rows, i)));
+                || (rows.weights()[i] == Edit.Traffic.MENDING
+                    && rows.from()[i] > 0
+                    && rows.from()[i] < Edit.Traffic.TOKEN_END)
+                || ((rows.weights()[i] >= Edit.Traffic.OPEN
+                        || rows.weights()[i] == Edit.Traffic.MARK)
+                    && isEdgeOf(change.cell(), rows, i)));
   }
 
   static boolean isIncident(IncidentReport report) {

@@ -53,7 +53,9 @@ final class IncidentRules {
     restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
     nextBlocks = rules.table(NextBlocks.class, numbers, _ -> Catalog.KEY, NextBlocks::number);
     mends = rules.bag(IncidentMend.class, numbers, _ -> Catalog.KEY);
-    marks = rules.table(IncidentMend.MendMark.class, numbers, _ -> Catalog.KEY, IncidentMend.MendMark::id);
+    marks =
+        rules.table(
+            IncidentMend.MendMark.class, numbers, _ -> Catalog.KEY, IncidentMend.MendMark::id);
     narrowings = rules.bag(Incident.Narrowing.class, numbers, _ -> Catalog.KEY);
   }
 

@@ -215,7 +215,8 @@ final class Repair {
     return mayBeEdge(from, to) && (loaded >= 0 || !change.carried());
   }
 
-  private void applyRow(Change change, @Nullable Stamp stamp, long token, long from, long to, int weight) {
+  private void applyRow(
+      Change change, @Nullable Stamp stamp, long token, long from, long to, int weight) {
     int slot = shape.slot(from, to);
     int loaded = slot < 0 ? -1 : shape.edges().loaded()[slot];
     if (token != 0 && (loaded < 0 || annotator.mark(slot) != token)) {

@@ -1,11 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.IncidentMend;
-import meridian.rules.Edit;
-import meridian.rules.Change;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.concurrent.ThreadLocalRandom;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -20,12 +14,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.graph.Pace;
 import meridian.graph.TrafficRow;
 import meridian.index.MeridianSpace;
@@ -36,7 +33,10 @@ import meridian.index.release.CarryOver.Side;
 import meridian.index.traffic.EdgeCopies;
 import meridian.index.traffic.EdgeCopies.Row;
 import meridian.index.traffic.Segment;
+import meridian.rules.Change;
+import meridian.rules.Edit;
 import meridian.rules.Incident;
+import meridian.rules.IncidentMend;
 import meridian.rules.IncidentReport;
 import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +133,12 @@ public final class SharedTraffic {
   }
 
   private static void copy(
-      Space car, Space own, double topSpeed, boolean isNew, boolean withLists, Consumer<String> progress) {
+      Space car,
+      Space own,
+      double topSpeed,
+      boolean isNew,
+      boolean withLists,
+      Consumer<String> progress) {
     try (Mirror cars = car.mirror(CACHE_BYTES, LeftTraffic.TABLES);
         Mirror owns = own.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
       var copier = new SharedTraffic(Side.of(car, cars), Side.of(own, owns), topSpeed, () -> 0);
@@ -370,7 +375,8 @@ public final class SharedTraffic {
     private List<Row> rows(Map<Ends, Optional<Row>> facts, boolean speeds) {
       return facts.entrySet().stream()
           .filter(it -> it.getValue().filter(isSpeed).isPresent() == speeds)
-          .map(it -> it.getValue().orElse(new Row(it.getKey().from, it.getKey().to, undoing, Stamp.NONE)))
+          .map(it ->
+              it.getValue().orElse(new Row(it.getKey().from, it.getKey().to, undoing, Stamp.NONE)))
           .toList();
     }
 
@@ -408,7 +414,9 @@ public final class SharedTraffic {
     }
 
     private IncidentReport report(long id, Optional<Closing> closing) {
-      return closing.map(it -> report(id, it)).orElseGet(() -> IncidentReport.ending(own.map().map(), id));
+      return closing
+          .map(it -> report(id, it))
+          .orElseGet(() -> IncidentReport.ending(own.map().map(), id));
     }
 
     private IncidentReport report(long id, Closing it) {
