@@ -39,7 +39,7 @@ class ManualTest {
     assertThat(ruleNames(Manual.snippets("changing-programs.md", "java")))
         .containsExactly("convert");
     assertThat(ruleNames(Manual.snippets("internals/programs.md", "java")))
-        .containsExactlyInAnyOrder("add up", "count", "halve");
+        .containsExactly("add up", "count", "halve");
   }
 
   @Test
