@@ -74,6 +74,8 @@ I guessed at the comparison of pages, or at old pages that the collector must ke
 
 Both guesses were wrong: the cut alone costs as much as the whole follower. It took 0.1 to 0.4 s to close under that load, and the cores were not all busy. Any reader that asks for a fresh snapshot each second pays the same. What stands in the way is therefore the cut of a saturated free-running space.
 
+A bank of 1,000 accounts, on six cores and once, lagged by at most 1.13 s. At 5,000 a second the nodes took 2.98 cores alone and 2.81 followed, and the wait's p99 was 179 and 251 ms. Flat out it made 21,000 and 27,000.
+
 Meridian had 10 million edges, 20,000 updates and 25,000 lookups a second, for one pair of runs of 30 s. Every checked answer was right.
 
 | | Alone | Followed |
