@@ -104,3 +104,15 @@ The comparison above gave GraphHopper no streets. This one gave both the made-up
 |---|--:|--:|--:|
 | Meridian, with the foot profile | 1,000 | 3.4 to 4.0 ms | 3.0 to 4.0 ms |
 | GraphHopper 11 | 39 to 92 | 214 to 537 ms | 48 to 54 ms |
+
+## Beside the main job
+
+One service and three nodes carried both on 12 cores: the million trips with 40,000 delays and 100 journeys a second, and a small main job of 4 million edges with 10,000 updates and 12,500 lookups a second, for 30 s. Cells are milliseconds at p99.
+
+| | A delay shows | A journey | A lookup | An acknowledgement | The main job's driver's own delay |
+|---|--:|--:|--:|--:|--:|
+| Both | 837 | **104** | **73** | **117** | 35 |
+| The main job alone, just afterwards | | | 19 | 39 | 8.6 |
+| Both, 17 minutes later, with 5 s more to warm up | 150 | 14.4 | 7.2 | 39 | 2.5 |
+
+The first run missed the limits. Its driver was late too, which points to the machine, but I did not record stolen time then. Every checked answer was right in all three. The main job at its full size has not run beside timetables.
