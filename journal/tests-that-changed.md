@@ -163,4 +163,5 @@ It read every line that had been changed or removed in a test since the fourth r
 | `SimProcess.threadNanos` | Sound. `BurstsTest`'s limits and load are as they were, and a real follower's practice does not move its node's clock either. But practice now costs a simulated node no time, so no seed can show it holding a worker up. |
 | `PracticeTest`, `FirstLeadsTest` | The first is stricter, and still demands that a follower keeps nothing. The second tested a class that has gone. |
 | `AccessTest` | Its restore is now a paused one. The role that it needs is the same. |
+| `ProfilesTest` | One case moved to a space with doors, and a new one mends a space without. |
 | All others | They only follow new signatures, or add cases. |

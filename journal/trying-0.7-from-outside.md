@@ -15,8 +15,8 @@ Each had a control that passed. A general load found the second and the fifth; t
 | A truck ignored `oneway:motorcar`, `maxheight:lanes`, `hgv_articulated` and `maxweight:goods`. | 74 sets of tags, for five profiles | Only some checks asked the keys that bar it. | Mended |
 | A new profile kept an old speed over a newer one. | A feed with `observed_at` during the load: 60 and 130 edges of 20,000 | A copy that kept the newer row's time passed for that row. | Mended |
 | A follower went on, though no later state could be restored. | One deleted part of a large step | It looked only for its base's parts. | Mended |
-| A fresh lookup for a truck gave an older weight than had been confirmed. | Services paused for 1 to 3 s, in 4 runs of 4 | The mend for the third find wrote what it had read, whatever had come since. | Listed as a [known issue](../docs/known-issues.md) when this was written |
-| A van drove over a closed road that only trucks may use. | Loading it after the closure | Only the car's traffic is copied, and the car lacks that road. | The same |
+| A fresh lookup for a truck gave an older weight than had been confirmed. | Services paused for 1 to 3 s, in 4 runs of 4 | The mend for the third find wrote what it had read, whatever had come since. | Mended; the script then passed twice |
+| A van drove over a closed road that only trucks may use. | Loading it after the closure | Only the car's traffic is copied, and the car lacks that road. | Mended, with a [remainder](../docs/known-issues.md#wrong-answers) |
 
 The seventh shows the usual price of a mend that runs in the background: it is one more writer, and nothing orders it with the others.
 
@@ -35,8 +35,12 @@ The seventh shows the usual price of a mend that runs in the background: it is o
 | `Out.inParts`, and patches with repeats | 6 faults | 3,601 tasks equalled a model, with parts that shared an array or threw. Whether helpers ran was not observed. |
 | New York's roads, from 0.6.0 forward, back, forward and finalized, and then released | 6.4 million rows, 3 faults | 4,284 pairs equalled Dijkstra's, and every edge ended with its last row. |
 | Fresh lookups that need no run | Rare writes, kills and pauses | None was stale, among 17,293 lookups of which 70% were fresh ones. |
+| A grid of 480 by 480, for its wide cells, through the same roll at 9570d2b6 | 49,741 rows, 7 faults | 5,169 pairs equalled Dijkstra's. |
+| The takes and the tiers, through that roll at 5065b32e | Kills and pauses throughout | 51,360 tuples passed the tiers rightly. Of 46,460 takes' tuples none was doubled, and 9 were lost. A node's kill allows that until `finalize`, but the trial did not record when they went. |
 
-700 new simulator seeds with the focus `tiers` passed, on two builds.
+Of 2,200 new simulator seeds, one failed: 83001297 at 9570d2b6. A standby in runs was promoted paused, from a point that had been saved 70 ms after a rollback.
+That point held a trigger which the returned program could fire, so the copy ran its task, and parked it. Nothing was lost.
+The follower now asks for its version only after every partition has switched, which probably mends this. But that changes the seed's history, and the simulator's new check of a point's revision does not catch the old one.
 
 ## The outside check
 
@@ -60,6 +64,7 @@ These faults have yet to be dealt to 0.7.0: `reboot_all`, `cut_one_way`, `restor
 ## Leads without a trial
 
 - Those runs should have been sized to about a second. Writes of 9,000 triggers from 16 writers at three nodes may all get room at once.
+- `Backup.save` compares a reply's revision with the program's, as the follower did before that mend. A backup to a file during a deploy was not tried.
 - `protect` covers one space, so Meridian's profiles and timetables each need their own.
 - A follower whose clock leaps ahead once deletes older states, and stamps all later ones with that future time.
 - A row that expires into a bag checks only its table's reservation, and not that of a task elsewhere that reads the bag with `all`.
