@@ -111,6 +111,23 @@ class SessionsTest {
   }
 
   @Test
+  void aFollowersIndexNoticesThatItsRowsNumbersWereUsedAgain() {
+    var followers = new ReplyIndex();
+    sessions.record(new RequestId(new Key(1, 1), 1, 0, 0), new byte[] {0, 1});
+    followers.catchUp(context.store, 1);
+    while (!context.store.isEmpty(Trees.SESSIONS)) {
+      context.clockMillis += 1000;
+      sessions.sweep();
+    }
+    var later = new RequestId(new Key(2, 2), 1, 0, 0);
+    new Sessions(context).record(later, new byte[] {0, 2});
+
+    sessions = new Sessions(context, followers);
+
+    assertThat(replyTo(later)).containsExactly(0, 2);
+  }
+
+  @Test
   void aKeyedReplyOfFormatOneIsStillFound() {
     context.store.put(Trees.SESSIONS, 5, 6, 1, new byte[] {0, 42});
 
