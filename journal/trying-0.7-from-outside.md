@@ -40,7 +40,7 @@ The seventh shows the usual price of a mend that runs in the background: it is o
 
 Of 2,200 new simulator seeds, one failed: 83001297 at 9570d2b6. A standby in runs was promoted paused, from a point that had been saved 70 ms after a rollback.
 That point held a trigger which the returned program could fire, so the copy ran its task, and parked it. Nothing was lost.
-The follower now asks for its version only after every partition has switched, which probably mends this. But that changes the seed's history, and the simulator's new check of a point's revision does not catch the old one.
+The follower now asks for its version only after every partition has switched, which probably mends this. But that changes the seed's history, and the simulator's new check of a point's revision does not catch the old one. A further 1,500 seeds passed after the mend.
 
 ## The outside check
 
