@@ -43,6 +43,10 @@ The 200 edges now agree within five seconds. An incident for one profile got an 
 
 A road that only trucks have keeps its rows only in their spaces, so a new profile also copies from those that were loaded before it. For that, services write to the profiles in the order of their loading, where they first wrote to all at once.
 
+**The sweep erased a closure.** A truck's road was closed, and a release then opened that road to cars. The car had no row for it, so the sweep took the truck's away. That was found by reading, and a test then showed it.
+Copying from the truck to the car at the release could undo a request that is between the two, and would race the sweep. So a service now spares whatever differs, or is closed for both, when it first sees a released map.
+That is a remainder and no cure: every fault of this kind comes from keeping one feed's state in several spaces, each with its own order. One space that holds the rows of all roads, and that the profiles follow, would end them. It was not built.
+
 A truck's live speed is capped at its top speed. Never letting traffic beat the map's own speed would also respect `maxspeed:hgv`, but the map's speeds are cautious, and a van would then differ from a car on every free road.
 
 ## Proof

@@ -165,3 +165,9 @@ It read every line that had been changed or removed in a test since the fourth r
 | `AccessTest` | Its restore is now a paused one. The role that it needs is the same. |
 | `ProfilesTest` | One case moved to a space with doors, and a new one mends a space without. |
 | All others | They only follow new signatures, or add cases. |
+
+## Changed with profiles and the mesh, and not yet read by another
+
+- The new `OverloadedMeshTest` began with a guessed bound of 1,000 dials, which its author raised to 1,800 after it failed. The mesh made 5,130 before the fix and 1,227 after.
+- `scripts/check-routes.py` skips a restriction into a way that nobody can enter.
+- An outside script compared profiles at once after overlapping requests. It passes only with a wait of 5 s, since they converge, and the manual promises no more.

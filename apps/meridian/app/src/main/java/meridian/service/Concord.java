@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.graph.TrafficRow;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpError;
@@ -35,6 +36,7 @@ final class Concord {
   /** A request that is on its way from the one space to the other differs for less long. */
   private static final Duration SETTLING = Duration.ofSeconds(1);
 
+  private static final long FIRST_MAP = 0;
   private static final int ROWS_AT_ONCE = 5000;
   private static final int MOST_MENDED_AT_ONCE = 20_000;
 
@@ -50,6 +52,16 @@ final class Concord {
   private Map<Ends, Pair<Integer>> excused = Map.of();
 
   private List<Long> lastRuns = List.of();
+
+  /**
+   * A release may give the car a road on which the profile has traffic already. Nothing tells that
+   * from a mistake, so what may differ at the first sight of a released map is left alone, until
+   * both have that road open and alike.
+   */
+  private final Set<Ends> spared = new HashSet<>();
+
+  private long knownMap = FIRST_MAP;
+  private boolean isFirstSight;
 
   Concord(SpaceLink car, Profiles.Member profile) {
     this.car = car;
@@ -81,7 +93,12 @@ final class Concord {
     List<Long> runs = List.of(car.latest().version(), profile.link().latest().version());
     if (runs.equals(lastRuns)) return;
     Map<Ends, Pair<Integer>> edges = new HashMap<>();
+    long map = carsMap();
+    isFirstSight = map != knownMap;
     for (SpaceLink side : List.of(car, profile.link())) collect(side, edges);
+    if (carsMap() != map) return;
+    knownMap = map;
+    isFirstSight = false;
     Map<Long, Pair<Optional<Closing>>> incidents = differingIncidents();
     Map<Ends, Pair<Integer>> known = new HashMap<>(edges);
     known.entrySet().retainAll(excused.entrySet());
@@ -105,6 +122,10 @@ final class Concord {
     }
     excused = known;
     lastRuns = runs;
+  }
+
+  private long carsMap() {
+    return read(car, view -> RoadIndex.of(view).catalog().map());
   }
 
   private void collect(SpaceLink side, Map<Ends, Pair<Integer>> edges) throws InterruptedException {
@@ -131,7 +152,13 @@ final class Concord {
     int[] own = read(profile.link(), view -> states(view, ends, 0));
     Map<Ends, Pair<Integer>> differing = new HashMap<>();
     for (int i = 0; i < cars.length; i++) {
-      if (cars[i] != own[i] && cars[i] != TrafficRows.UNKNOWN && own[i] != TrafficRows.UNKNOWN) {
+      if (cars[i] == TrafficRows.UNKNOWN || own[i] == TrafficRows.UNKNOWN) continue;
+      // An incident that closes the road for both may hide a difference.
+      if (cars[i] == own[i] && own[i] != TrafficRow.CLOSED) {
+        spared.remove(edges.get(i));
+      } else if (isFirstSight) {
+        spared.add(edges.get(i));
+      } else if (cars[i] != own[i] && !spared.contains(edges.get(i))) {
         differing.put(edges.get(i), new Pair<>(cars[i], own[i]));
       }
     }

@@ -240,6 +240,23 @@ class ProfilesTest {
         .isEqualTo(99_000);
   }
 
+  /** The end of an incident that only the truck has shows that the service has begun to mend. */
+  @Test
+  void aRoadThatTheCarGainsKeepsTheTrucksClosure() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    rig.ok("POST /v1/traffic", "1,5,closed");
+    List<JsonNode> wanted = trucksTraffic();
+    MapText opened = town("").way(5, "highway=primary", 1, 5);
+    rig.loader(2, _ -> {}).load(opened.read(folder), List.of(), true);
+    rig.serve(FeedRig.SPACE + "-truck", false, _ -> {});
+    rig.ok("PUT /v1/incidents/stray", "{\"edges\":[[1,4]]}");
+
+    rig.serve(FeedRig.SPACE, true, _ -> {});
+    while (trucksTraffic().toString().contains("stray")) Thread.sleep(200);
+    Thread.sleep(4000);
+    assertThat(trucksTraffic()).isEqualTo(wanted);
+  }
+
   @Test
   void aLoadThatStoppedIsNotServedAndCanBeRunAgain() throws Exception {
     Path map = start(town(""));
