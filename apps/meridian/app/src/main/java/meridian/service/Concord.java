@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.graph.TrafficRow;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpError;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import meridian.graph.BadInputException;
+import meridian.graph.TrafficRow;
 import meridian.index.MissingRowException;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
