@@ -155,7 +155,8 @@ class Part:
             time.sleep(1)
 
     def driver(self) -> None:
-        for host in self.options.services:
+        # Several drivers wait by themselves, once they have drawn their traffic.
+        for host in self.options.services if len(self.options.drivers) == 1 else []:
             self.await_service(host)
         options, first = self.options, self.options.drivers[0]
         urls = ",".join(f"https://{self.address(host, SERVICE)}" for host in options.services)
