@@ -47,6 +47,7 @@ final class Practice {
   private boolean isBehind;
   private long sampleEndNanos;
   private long leadersNanos;
+  private long lastTakeNanos = Long.MAX_VALUE;
   private @Nullable Take take;
   private long nextTakeNanos;
   private long judgedNanos;
@@ -137,8 +138,13 @@ final class Practice {
       judgedNanos = now;
       restNanos = Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS);
       dropSample();
+    } else if (ownNanos > lastTakeNanos) {
+      // Each take first undoes all patches since the sample, so repeats slow down once warm.
+      restNanos = 0;
+      dropSample();
     } else {
       endTake();
+      lastTakeNanos = ownNanos;
       restNanos = 0;
       nextTakeNanos = now + GAP_MILLIS * 1_000_000;
     }
@@ -158,6 +164,7 @@ final class Practice {
     var _ = giveUp();
     sample = null;
     leadersNanos = 0;
+    lastTakeNanos = Long.MAX_VALUE;
     endTake();
   }
 

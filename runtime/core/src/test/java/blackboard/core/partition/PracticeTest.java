@@ -29,6 +29,7 @@ class PracticeTest {
     final Alone alone = new Alone(program());
     final Partition partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
     long taskMillis = 10;
+    long slowdownMillis;
 
     private Program program() {
       return rules -> {
@@ -40,6 +41,7 @@ class PracticeTest {
             .fire((box, out) -> {
               opened.add(box.id());
               alone.pass(taskMillis);
+              taskMillis += slowdownMillis;
               out.emit(lids, new Lid(box.id()));
             });
         rules.rule("close", lids).stage(_ -> 3).fire((lid, _) -> closed.add(lid.id()));
@@ -97,6 +99,15 @@ class PracticeTest {
     lead(8 * RUNS_PER_SAMPLE);
     assertThat(follower.opened).hasSizeBetween(1, 2).doesNotHaveDuplicates();
     assertThat(follower.partition.isCold()).isFalse();
+  }
+
+  @Test
+  void aSampleIsNotRepeatedOnceItsTakesSlowDown() {
+    follower.taskMillis = 40;
+    follower.slowdownMillis = 1;
+    lead(2 * RUNS_PER_SAMPLE);
+    assertThat(follower.opened).hasSize(2);
+    assertThat(follower.partition.isCold()).isTrue();
   }
 
   @Test
