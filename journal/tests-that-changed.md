@@ -171,3 +171,6 @@ It read every line that had been changed or removed in a test since the fourth r
 - The new `OverloadedMeshTest` began with a guessed bound of 1,000 dials, which its author raised to 1,800 after it failed. The mesh made 5,130 before the fix and 1,227 after.
 - `scripts/check-routes.py` skips a restriction into a way that nobody can enter.
 - An outside script compared profiles at once after overlapping requests. It passes only with a wait of 5 s, since they converge, and the manual promises no more.
+- For continuous backup, `LevelGatesTest` allows `Archive`, `ArchitectureTest` has the two new modules, `AccessTest` has the guards' commands and restores with `--paused`, and a fifth of the short seeds run a follower.
+- The audit's sample record gained the followed bank and the rows that expire, each from a run of its own. The line that says that such a workload finished was added afterwards.
+- `ManualTest` expects the rule of the new example on parts.
