@@ -52,3 +52,11 @@ A take now goes by its own time on a core, which moves no other thread's clock. 
 - A slow or dead node's lead may still go to a follower that has not kept up yet. An election cannot wait.
 - Nothing is practised before `cluster finalize`, nor in a space without runs, where no barrier makes all wait for one.
 - A take shares its state's journal of patches, so the live state copies the rows that the take has patched.
+
+## At two billion edges
+
+[No rules ran cold there](where-the-time-goes.md#the-third-table), but followers spent 4,025 core-seconds on 55,741 takes in ten minutes. That is a quarter of the leaders' work.
+A sample's first take was 1.8 times its leader's at the median, and each repeat was slower: 81 ms grew to 160 within three seconds. The likely reason is that a take first undoes every patch since the sample, its own forerunners' included. So warm followers seldom kept up.
+
+A follower now waits for the next sample once a repeat is slower than the last. On that run's recorded takes, this rule keeps 533 core-seconds. It has not run at that size.
+The undoing still counts in a take's time, so a follower of wide rows may seem cold when it is not, and ask for a lead up to 30 s late.

@@ -54,3 +54,8 @@ Figures are p99s in ms, sound and then robbed. The second row also has [practice
 But their medians also rose, by 7 and 11%. One slow node in six makes no pile, and a robbed node of two cores has little left beside its followers' work.
 
 Counting the theft twice would hand everything over there. In the model it gives up half of the gain: 3.02, between 2.75 and 3.30. It was not built, since a pile costs a large cluster far more.
+
+## At two billion edges
+
+[The third run](where-the-time-goes.md#the-third-table) had half as many moves, and nearly the same pile: 3.3 times the mean work on the busiest node, against 3.5. The model had promised more.
+Probably leads leak away whenever a move pays for a moment, and none returns while its node is called slow. That was true of 17 to 26 nodes at any time.

@@ -151,3 +151,55 @@ Since then [followers practise](followers-that-practise.md), a slow node's [lead
 4. Do lookups keep their limit once the drivers have quiet machines?
 
 One machine can answer none of these, for the same reason as before. The run keeps the second's size. A few more machines are started than it needs, and those that compute most slowly in a short trial are given back.
+
+## The third table
+
+af7219a1, on `generated:2000000000:60` (1,991,553,891 edges), with the second run's size and rates, for the whole 600 s. One node died at 209 s and another joined at 409. The run cost about 330 core-hours.
+VERDICT No update failed, **but 1,370 of 300 million lookups did,** all after the join. The first could open no new connection, and the cause was not traced.
+
+The processors were the second run's (AMD family 25). Of 154 machines, the 30 that lost most time in a trial of 8 s were given back. That helped little: under load the hosts took 11% of the nodes' time, 13% of the services' and 12% of the drivers'.
+So this run and the second are roughly alike, but it is one run each, and no change was measured alone.
+
+| Phase | Machines | Half | 90% | Last | The second run's last minute | Computing | Sending | Disk | Waiting: a core | its input | others | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Until the run is cut | | | | 120 | 133 | | | | | | 100% | Runs keep 1.25 times the slowest tier apart. |
+| The door | 2 | 5 | 48 | 48 | 74 | 13% | 30% | 1% | 3% | 8% | 45% | Its commit of 1.6 MB 77% |
+| Levels 0 to 5 | 31 | 63 | 102 | 151 | 173 | 35% | 6% | 1% | 14% | 5% | 39% | Busy cores 57%, stolen time 18% |
+| Level 6 | 22 | -22 | 14 | 41 | 61 | 5% | 5% | 1% | 3% | 4% | 82% | More work 27%, its commit 24% |
+| Level 7 | 18 | -31 | 21 | 44 | 70 | 5% | 4% | 0% | 2% | 4% | 84% | More work 56% |
+| Level 8 | 10 | -7 | 37 | 68 | 106 | 10% | 5% | 1% | 6% | 4% | 75% | More work 63% |
+| Level 9 | 5 | -2 | 55 | 55 | 127 | 20% | 5% | 0% | 5% | 1% | 68% | Slower tasks 50%, more work 37% |
+| Level 10 | 2 | -7 | 52 | 52 | 119 | 41% | 9% | 1% | 11% | 2% | 37% | More work 54%, slower tasks 35% |
+| Level 11 | 2 | 2 | 41 | 41 | 115 | 32% | 8% | 1% | 8% | 4% | 46% | One of them has the root. |
+| Reports, and lines for a tier | | | | 32 | 42 | | | | | | | |
+| Services show the run | 51 | 36 | 52 | 104 | 187 | | | | | | | Stolen time 80% |
+| **Freshness, the mean** | | | | **756** | **1,207** | | | | | | | **The limit is about 65,** for 5.1 core-seconds on the leaders' own threads. |
+
+| Single requests | Typical | Slowest 1% | Worst | Target | The slowest 1% |
+|---|--:|--:|--:|--:|---|
+| Freshness | 733 | **2,032** | 7,209 | 1,000 | 1,234 before the death, by the timeline's sample. |
+| Acknowledgements | 43 | **377** | 7,078 | 100 | 168 before the death, likewise. A driver was itself up to 6,652 late. |
+| Lookups between pairs | 9.1 | **328** | failed | 20 | 89% left their driver over 10 ms late. It was 20 for the 41% that met none of the table's hindrances. |
+
+**The median freshness has halved, and its p99 is a fifth of what it was. All three limits are still missed,** and the median is 83 ms over its aim.
+
+### The answers
+
+1. **No rules ran cold.** Busy leads moved 1,780 times. The slower of a new leader's first two runs computed 1.3 times as long as that partition usually did, and 3.9 times at p99. The joiner's were at most 1.7, and no share computed for over 200 ms.
+   Only the door began 9 to 14 times too slowly, in three of its seven moves. Of 3,456 runs, 22 took over a second: 6 at the death, 8 while its replicas were rebuilt, and 3 at a handover of the door.
+2. **17 to 26 of the 48 nodes still called themselves slow,** and only 30 led busy subtrees. The busiest led 8 of those where the mean is 2.6, and had 3.3 times the mean work, against 3.5. Leads changed 230 times a minute, against 445 handovers.
+   So weighing each handover has not undone the pile.
+3. The longest shares computed for 324 ms in all, against 572. For levels 8 to 11 it was 178, against 366. **The subtrees are now the longest part,** and they also set the gap between runs.
+4. Not known. The quietest drivers of the trial lost up to 14 to 56% in their worst 10 s.
+
+### What stands in the way
+
+1. **The pile of subtrees.** The last one computed for 52 ms, and waited 67 for a thread or a core, on nodes that were 36% busy. Without that wait the tier would take about 85 ms. With the shorter gap between runs, freshness would gain about 100.
+   A verdict compares a node with its two partners, and is slow to lift. Leads should go by each replica's expected time instead, and come back as soon as that pays. The 126 subtrees are also coarse for 48 nodes.
+2. **Practice cost a quarter as much as the leaders' own work,** or 6.7 cores, and made that pile worse by an unknown amount. [Its repeats slowed themselves down](followers-that-practise.md#at-two-billion-edges), which has since been mended.
+3. **The door** has a commit of 25 ms in every run, and a new leader there is slow to answer. That is the likely tail of the acknowledgements, along with late drivers, but it was not traced request by request.
+4. **A death** costs a second in the door and another in the subtrees, and the rebuilding stalls a few more runs. Updates that wait through those make up about 1% of ten minutes, so the p99 is theirs.
+5. **The wide cells** still take 301 ms for six levels. Each leader waits 7 to 19 ms off its core, and 6 to 14 for its commit.
+6. **The lookups cannot be judged on shared hosts.** Stolen time at one minute says little about the next: its correlation was 0.52.
+
+The load took 669 s, against 880, and the services were warm 43 s after it.
