@@ -39,6 +39,8 @@ One run each, on seven cores that other work crowded, so only times on a core ar
 | By the wall clock | 9, 7, 8, 6, 5 | 4.6 | 11 to 15%, by the wall clock |
 | **By time on a core** | 5, 7, 7, 5, 7 | 6.0 | 1.2 to 2.5%, on a core |
 
+On six quiet cores at 20,000 updates a second, one pair of runs gave first runs of 260 and 10 ms. Over the 55 s around the join, freshness p99 fell from 1,245 to 864 ms, and acknowledgements from 191 to 77.
+
 The joiner's takes fell from 505 ms to 30 within 5 s, and stayed near 20 for some seconds more, until the optimizing compiler came to them. It spent 5.5 s on 219 takes.
 
 A profile of a steady job on 32 cores then showed 6% of the nodes' samples in practice, since a take copies each row that it patches. So the rest of 30 s now doubles, up to four minutes. That was not profiled again.
@@ -58,5 +60,5 @@ A take now goes by its own time on a core, which moves no other thread's clock. 
 [No rules ran cold there](where-the-time-goes.md#the-third-table), but followers spent 4,025 core-seconds on 55,741 takes in ten minutes. That is a quarter of the leaders' work.
 A sample's first take was 1.8 times its leader's at the median, and each repeat was slower: 81 ms grew to 160 within three seconds. The likely reason is that a take first undoes every patch since the sample, its own forerunners' included. So warm followers seldom kept up.
 
-A follower now waits for the next sample once a repeat is slower than the last. On that run's recorded takes, this rule keeps 533 core-seconds. It has not run at that size.
+A follower now waits for the next sample once a repeat is slower than the last. On that run's recorded takes, this rule keeps 533 core-seconds. It has not run at that size. On one machine, a joiner's first runs then took 13 to 18 ms against its old leader's 9 or 10.
 The undoing still counts in a take's time, so a follower of wide rows may seem cold when it is not, and ask for a lead up to 30 s late.

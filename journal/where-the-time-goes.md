@@ -155,9 +155,9 @@ One machine can answer none of these, for the same reason as before. The run kee
 ## The third table
 
 af7219a1, on `generated:2000000000:60` (1,991,553,891 edges), with the second run's size and rates, for the whole 600 s. One node died at 209 s and another joined at 409. The run cost about 330 core-hours.
-VERDICT No update failed, **but 1,370 of 300 million lookups did,** all after the join. The first could open no new connection, and the cause was not traced.
+All 1,662 checked answers were exact, 34 of them across the country. No update failed, **but 1,370 of 300 million lookups did,** all after the join. The first could open no new connection, and the cause was not traced.
 
-The processors were the second run's (AMD family 25). Of 154 machines, the 30 that lost most time in a trial of 8 s were given back. That helped little: under load the hosts took 11% of the nodes' time, 13% of the services' and 12% of the drivers'.
+The processors were the second run's (AMD family 25). Of 155 machines, the 30 that lost most time in a trial of 8 s were given back. That helped little: under load the hosts took 11% of the nodes' time, 13% of the services' and 12% of the drivers'.
 So this run and the second are roughly alike, but it is one run each, and no change was measured alone.
 
 | Phase | Machines | Half | 90% | Last | The second run's last minute | Computing | Sending | Disk | Waiting: a core | its input | others | Why the last was last |
@@ -198,8 +198,8 @@ So this run and the second are roughly alike, but it is one run each, and no cha
    A verdict compares a node with its two partners, and is slow to lift. Leads should go by each replica's expected time instead, and come back as soon as that pays. The 126 subtrees are also coarse for 48 nodes.
 2. **Practice cost a quarter as much as the leaders' own work,** or 6.7 cores, and made that pile worse by an unknown amount. [Its repeats slowed themselves down](followers-that-practise.md#at-two-billion-edges), which has since been mended.
 3. **The door** has a commit of 25 ms in every run, and a new leader there is slow to answer. That is the likely tail of the acknowledgements, along with late drivers, but it was not traced request by request.
-4. **A death** costs a second in the door and another in the subtrees, and the rebuilding stalls a few more runs. Updates that wait through those make up about 1% of ten minutes, so the p99 is theirs.
-5. **The wide cells** still take 301 ms for six levels. Each leader waits 7 to 19 ms off its core, and 6 to 14 for its commit.
+4. **A death** costs a second in the door and another in the subtrees, and the rebuilding stalls a few more runs. Before the death the p99 was 1.2 s.
+5. **The wide cells** still take 301 ms for six levels. The last leader of each waits 7 to 19 ms off its core, and 6 to 14 for its commit.
 6. **The lookups cannot be judged on shared hosts.** Stolen time at one minute says little about the next: its correlation was 0.52.
 
 The load took 669 s, against 880, and the services were warm 43 s after it.
