@@ -234,6 +234,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Rarer checkpoints, and the second sync](rarer-checkpoints.md)
 - [Checkpoints in step with the log](checkpoints-in-step.md)
 - [The rows of an update](rows-of-an-update.md)
+- [The main job at 0.7](the-main-job-at-0.7.md)
 - [What an update still costs](what-an-update-still-costs.md)
 - [The service's tail and cost](the-services-tail-and-cost.md)
 - [The cost of a position](the-cost-of-a-position.md)

@@ -35,4 +35,6 @@ In `StorageTest`, 32 groups share a steady log. These are the checkpoints that e
 The length still counts once the log is past its budget, as when the state grows. With one round for 0.8 of the budget and a later start of that, the test's disk passed its bound of four times the state.
 Small groups are now begun a few at a time, since those that are written together end together.
 
+No quiet run at 500,000 has confirmed this yet; see [the closing figures](the-main-job-at-0.7.md).
+
 Under heavy writes the log settles at 1.5 times the state, and checkpoints write two thirds of a byte for each of its bytes.
