@@ -23,16 +23,23 @@ final class FeedForms {
       return false;
     }
     Edit.Traffic rows = sent.unpacked();
+    boolean isMend = beginsWithToken(rows);
     return isEachRow(
         rows,
         i ->
-            (rows.weights()[i] == Edit.Traffic.STAMP && isSecond(rows.from()[i]))
-                || (rows.weights()[i] == Edit.Traffic.MENDING
-                    && rows.from()[i] > 0
-                    && rows.from()[i] < Edit.Traffic.TOKEN_END)
+            (isMend && i == 0)
+                || (rows.weights()[i] == Edit.Traffic.STAMP && isSecond(rows.from()[i]))
                 || ((rows.weights()[i] >= Edit.Traffic.OPEN
-                        || rows.weights()[i] == Edit.Traffic.MARK)
+                        || (isMend && rows.weights()[i] == Edit.Traffic.MARK))
                     && isEdgeOf(change.cell(), rows, i)));
+  }
+
+  private static boolean beginsWithToken(Edit.Traffic rows) {
+    return rows.weights().length > 0
+        && rows.from().length > 0
+        && rows.weights()[0] == Edit.Traffic.MENDING
+        && rows.from()[0] > 0
+        && rows.from()[0] < Edit.Traffic.TOKEN_END;
   }
 
   static boolean isIncident(IncidentReport report) {
