@@ -270,6 +270,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The last check of 0.4.0](last-check-of-0.4.md)
 - [The last check of 0.5.0](last-check-of-0.5.md)
 - [The last check of 0.6.0](last-check-of-0.6.md)
+- [The last check of 0.7.0](last-check-of-0.7.md)
 - [Trying 0.7.0 from outside](trying-0.7-from-outside.md)
 - [Rehearsing the last check](rehearsing-the-last-check.md)
 - [Scripts that gave no verdict](retired-scripts.md)
