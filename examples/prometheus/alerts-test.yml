@@ -13,6 +13,10 @@ tests:
         values: 1 61 121 181
       - series: blackboard_backup_lag_seconds{space="roads"}
         values: 1 1 70 1
+      - series: blackboard_standby_lag_seconds{target="/backups/bank"}
+        values: 60 181 241
+      - series: blackboard_standby_lag_seconds{target="/backups/idle"}
+        values: 61 61 61
       - series: up{job="backup",instance="b"}
         values: 1 0 0 0
     alert_rule_test:
@@ -21,11 +25,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, space: bank }
             exp_annotations: { summary: "The backup of bank is 2m 1s behind." }
+      - alertname: StandbyBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, target: /backups/bank }
+            exp_annotations: { summary: "The standby of /backups/bank is 4m 1s behind." }
       - alertname: BackupDown
         eval_time: 3m
         exp_alerts:
           - exp_labels: { severity: critical, job: backup, instance: b }
-            exp_annotations: { summary: "The follower at b does not answer." }
+            exp_annotations: { summary: "The follower or standby at b does not answer." }
 
   - name: a stalled run is one alert, and long runs that end are none
     interval: 1m

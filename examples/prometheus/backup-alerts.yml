@@ -10,9 +10,16 @@ groups:
         annotations:
           summary: "The backup of {{ $labels.space }} is {{ $value | humanizeDuration }} behind."
 
+      - alert: StandbyBehind
+        expr: blackboard_standby_lag_seconds > 180
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The standby of {{ $labels.target }} is {{ $value | humanizeDuration }} behind."
+
       - alert: BackupDown
         expr: up{job=~"backup.*"} == 0
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "The follower at {{ $labels.instance }} does not answer."
+          summary: "The follower or standby at {{ $labels.instance }} does not answer."

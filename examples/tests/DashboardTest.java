@@ -1,5 +1,8 @@
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import java.time.Duration;
+import blackboard.client.Match;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Deployment;
@@ -78,6 +81,14 @@ class DashboardTest {
   private void parkForty() {
     space.write(LongStream.range(0, 40).mapToObj(id -> new Job(id, "x".repeat(500))).toList());
     page.awaitText("#parked-count", "1 to 10 of 40");
+  }
+
+  @Test
+  void tuplesInDoubtAreCounted() {
+    space.write(new Note(1));
+    var taken = space.async().takeFor(Match.of(Note.class), 1, Optional.empty(), Duration.ofMinutes(1));
+    taken.join().leaveInDoubt();
+    page.awaitText("#figures", "1\nin doubt");
   }
 
   @Test

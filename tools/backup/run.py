@@ -125,15 +125,14 @@ class Transfers(threading.Thread):
 
 
 def covered_until(port: int) -> float:
-    """The time before which the follower's metric says that the target has every write."""
+    """The time before which a follower's or a standby's metric says that it has every write."""
     asked = time.time()
     if not listens(port):
         return 0
     with HTTP.open(f"http://127.0.0.1:{port}/metrics") as reply:
         lines = reply.read().decode().splitlines()
-    return asked - next(
-        float(it.split()[1]) for it in lines if it.startswith("blackboard_backup_lag")
-    )
+    lag = next(it for it in lines if it.startswith("blackboard_") and "_lag_seconds" in it)
+    return asked - float(lag.split()[-1])
 
 
 def catch_up(followers: dict[int, Process]) -> float:
@@ -193,7 +192,9 @@ def main(folder: Path, stack: ExitStack) -> None:
     at = time.time()
     second = Cluster(folder / "second", 1)
     stack.callback(second.down)
-    waiting = second.command("restore", targets[-1], "--follow", "--space", "copy")
+    standby_port = free_ports(1)[0]
+    flags = ["--follow", "--space", "copy", "--metrics", f"127.0.0.1:{standby_port}"]
+    waiting = second.command("restore", targets[-1], *flags)
     standby = stack.enter_context(running(folder / "standby.log", *waiting))
     until("the standby is warm", lambda: standby.require_alive() or standby.said('"at"'))
 
@@ -215,6 +216,7 @@ def main(folder: Path, stack: ExitStack) -> None:
         until("one stops", lambda: any(it.said("another follower") for it in rivals))
         first.refuses("s3://absent/bank", "restore", "s3://absent/bank")
     late = catch_up(followers)
+    until("the standby's metric has caught up", lambda: covered_until(standby_port) > late)
 
     say("losing the cluster")
     for node in first.nodes[:2]:

@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.FormatLevel;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
@@ -278,6 +279,18 @@ class RestoreTest {
     script.runFor(10 * SECONDS);
     assertThat(script.await(copy.count(Match.of(Alarm.class)))).isZero();
     assertThat(script.await(client.spec("copy")).passesPausedTimers()).isFalse();
+  }
+
+  @Test
+  void aCopyInRunsIsNotPausedWhereItCouldNotBeRead() {
+    script = Script.atLevel(FormatLevel.FLOOR, 3, new TreeSum(true), 1 << 30);
+    client = script.clients.operator();
+    var file = new BackupFile.Reader(new ByteArrayInputStream(backUp()), "the backup");
+    var wishes = new Restore.Wishes(Optional.of("copy"), OptionalInt.empty(), OptionalInt.empty());
+
+    assertThat(failureOf(Restore.from(client, file, wishes.paused())))
+        .hasMessageContaining("cluster finalize");
+    assertThat(namesInMap()).containsExactly("test");
   }
 
   @Test

@@ -16,7 +16,6 @@ import blackboard.node.command.CommandException;
 import blackboard.node.command.SpaceOption;
 import blackboard.node.command.TimeSpan;
 import blackboard.wire.control.Promotion;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,16 +110,14 @@ public final class BackupCommands {
       String space = spaceOption.name();
       var line = command.commandLine();
       var report = new FollowerReport(space, line.getOut(), line.getErr());
-      HttpServer metrics = how.metrics == null ? null : report.serve(how.metrics);
-      try (Target target = Target.open(place);
+      try (var _ = MetricsPort.open(how.metrics, report::metrics);
+          Target target = Target.open(place);
           Blackboard connection = cluster.connect()) {
         var options = new Follower.Options(how.every, how.keep);
         Futures.await(
             Follower.start(connection.client(), space, target, options, FILE_THREADS, report)
                 .thenCompose(Follower::ended));
         return 0;
-      } finally {
-        if (metrics != null) metrics.stop(0);
       }
     }
   }
@@ -171,6 +168,12 @@ public final class BackupCommands {
             "Be a standby: keep the new space up with a TARGET until 'blackboard promote'.")
     private boolean follows;
 
+    @Option(
+        names = "--metrics",
+        paramLabel = "HOST:PORT",
+        description = "Serve a standby's lag at /metrics, over plain HTTP.")
+    private @Nullable Address metrics;
+
     @Parameters(paramLabel = "FILE|TARGET", description = "From 'blackboard backup'.")
     private String place;
 
@@ -178,6 +181,7 @@ public final class BackupCommands {
 
     @Override
     public Integer call() throws IOException {
+      if (metrics != null && !follows) throw new CommandException("--metrics needs --follow");
       try (Blackboard connection = cluster.connect()) {
         var wishes =
             new Restore.Wishes(
@@ -202,7 +206,9 @@ public final class BackupCommands {
     private int standBy(Blackboard connection, Restore.Wishes wishes) throws IOException {
       if (at != null)
         throw new CommandException("a standby has the newest state, so --follow takes no --at");
-      try (Target target = Target.open(place)) {
+      var lag = new StandbyLag(place);
+      try (var _ = MetricsPort.open(metrics, lag::metrics);
+          Target target = Target.open(place)) {
         Point promoted =
             Futures.await(
                 Standby.run(
@@ -211,7 +217,10 @@ public final class BackupCommands {
                     wishes,
                     FILE_THREADS,
                     FILE_THREADS,
-                    it -> report(command, Held.of(it, false))));
+                    sent -> {
+                      lag.sent(sent);
+                      report(command, Held.of(sent, false));
+                    }));
         return report(command, Held.of(promoted, true));
       }
     }

@@ -2,14 +2,9 @@ package blackboard.node.data;
 
 import blackboard.backup.Follower;
 import blackboard.backup.Point;
-import blackboard.net.Address;
 import blackboard.web.Metrics;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.model.snapshots.Labels;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -99,29 +94,7 @@ final class FollowerReport implements Follower.Listener {
     return (System.nanoTime() - coveredNanos) / 1e9;
   }
 
-  /** Serves {@code /metrics} to anyone, since it shows no data. */
-  HttpServer serve(Address address) throws IOException {
-    try {
-      var server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
-      server.createContext("/metrics", this::answer);
-      server.setExecutor(Thread::startVirtualThread);
-      server.start();
-      return server;
-    } catch (IOException e) {
-      throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
-    }
-  }
-
-  private void answer(HttpExchange call) throws IOException {
-    try (call) {
-      byte[] body = metrics().response().body();
-      call.getResponseHeaders().add("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-      call.sendResponseHeaders(200, body.length);
-      call.getResponseBody().write(body);
-    }
-  }
-
-  private synchronized Metrics metrics() {
+  synchronized Metrics metrics() {
     var metrics = new Metrics();
     metrics.gauge(
         "blackboard_backup_lag_seconds",

@@ -208,6 +208,7 @@ function showFigures(stats, rules) {
     ["backlog", figure(stats.backlog)],
     ["oldest wait", figure(stats.oldest_wait_ms, (ms) => `${count(ms)} ms`)],
     ["parked", figure(stats.parked)],
+    ["in doubt", figure(stats.in_doubt)],
     ["tuples", figure(Object.values(stats.tuples).reduce((sum, each) => sum + each, 0))],
     ["size", figure(stats.size_bytes, bytes)],
     ["revision", program.revision],
