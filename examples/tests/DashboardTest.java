@@ -1,16 +1,16 @@
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import java.time.Duration;
-import blackboard.client.Match;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Deployment;
+import blackboard.client.Match;
 import blackboard.client.Space;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,7 +86,8 @@ class DashboardTest {
   @Test
   void tuplesInDoubtAreCounted() {
     space.write(new Note(1));
-    var taken = space.async().takeFor(Match.of(Note.class), 1, Optional.empty(), Duration.ofMinutes(1));
+    var taken =
+        space.async().takeFor(Match.of(Note.class), 1, Optional.empty(), Duration.ofMinutes(1));
     taken.join().leaveInDoubt();
     page.awaitText("#figures", "1\nin doubt");
   }

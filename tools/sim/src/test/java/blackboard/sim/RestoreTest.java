@@ -3,7 +3,6 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.FormatLevel;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
@@ -17,6 +16,7 @@ import blackboard.client.Restore;
 import blackboard.client.Saved;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.deploy.Dropping;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;

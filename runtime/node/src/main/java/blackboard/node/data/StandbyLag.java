@@ -6,7 +6,9 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Duration;
 import java.time.Instant;
 
-/** The age of a standby's state, which grows whether its target, its follower or its cluster fails. */
+/**
+ * The age of a standby's state, which grows whether its target, its follower or its cluster fails.
+ */
 final class StandbyLag {
   private final Labels target;
 
