@@ -18,6 +18,8 @@ from loads.books import Books
 from loads.cascade import Cascade
 from loads.dials import Dials
 from loads.diary import Diary
+from loads.doubts import Doubts
+from loads.fleet import Fleet
 from loads.java import Java
 from loads.jobs import Jobs, JobsInOrder, JobsInRuns, JobsWithRetries
 from loads.latecomers import Latecomers
@@ -45,10 +47,10 @@ from record import Recorder, now
 WORKLOADS = [Bank, Dials, Diners, Jobs, Lookups, Monitor, Parcels, Pots, Relay, Rides]
 WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
 WORKLOADS += [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
-WORKLOADS += [Movers, Quitters, Town]
+WORKLOADS += [Fleet, Movers, Quitters, Town]
 # These need this release, so they wait for the upgrade's end where an earlier one begins.
 CURRENT = [Bookings, Books, Diary, JobsInOrder, JobsWithRetries, Latecomers, Leavers, Transit]
-CURRENT += [Almanac]
+CURRENT += [Almanac, Doubts]
 WORKLOADS += CURRENT
 # With --slow, a step without a pause must get one, and a rare step must still happen.
 STEP_SECONDS, LONG_PAUSE_SECONDS = 0.15, 5

@@ -7,7 +7,7 @@ import record as records
 from checks import bank, chains, dials, jobs, operations, outages, parcels, pots, rates, relay
 from checks import ballots, cascade, releases, replies, restores, roads, rush, shapes, tickets
 from checks import bookings, books, hangups, latecomers, movers, pasts, quitters, tills, town, waits
-from checks import almanac, diary, transit
+from checks import almanac, diary, doubts, fleet, transit
 
 SHOWN = 5
 
@@ -16,7 +16,7 @@ def checkers(folder):
     """Each takes a record and gives some verdicts."""
     plain = bank, relay, dials, parcels, jobs, shapes, waits, pots, chains, outages, replies
     plain += ballots, cascade, restores, tickets, tills, quitters, movers, latecomers, books, town
-    plain += almanac, bookings, diary, hangups, transit
+    plain += almanac, bookings, diary, doubts, fleet, hangups, transit
     graphs = [partial(module.check, folder=folder) for module in (roads, rush, releases)]
     return (
         [module.check for module in plain]

@@ -10,7 +10,8 @@ the killed takers, the jobs in order and with retries, and the old pages come fr
 cut_pairs, and the lone updates from another. The bookings, pause_briefly, fill_connections and
 failed_start come from five nodes without other clients.
 The journeys come from three nodes without other clients, of which one was killed, as do the
-continuous backup and the rows that expire.
+rows that expire. The profiles, the tuples in doubt and the continuous backup with its standby come
+from five nodes without other clients, under kills and a pause.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -115,6 +116,49 @@ def an_instant_holds_a_later_transfer(record):
 def an_instant_is_older_than_it_says(record):
     earliest = min(record["diary.restored"], key=lambda copy: copy["at"])
     earliest["at"] = earliest["covered"] = record["diary.restored"][-1]["at"]
+
+
+@breaks("standby")
+def a_standby_lacks_a_transfer(record):
+    record["diary.promoted"][0]["Receipt"].pop()
+
+
+@breaks("standby")
+def a_standby_has_an_old_state(record):
+    earliest = min(record["diary.restored"], key=lambda copy: copy["at"])
+    record["diary.promoted"][0] |= {kind: earliest[kind] for kind in ("Account", "Receipt")}
+
+
+@breaks("protected")
+def a_protected_space_is_dropped(record):
+    record["diary.drop"][-1]["status"] = 200
+
+
+@breaks("in-doubt")
+def a_take_that_failed_loses_its_tuple(record):
+    with_tuples(record["letter.take"])[0]["status"] = None
+
+
+@breaks("in-doubt")
+def a_delivered_tuple_comes_back(record):
+    record["letter.left"][0]["tuples"] += received(record["letter.take"])[:1]
+
+
+@breaks("profile-fresh")
+def a_truck_lacks_the_last_rows(record):
+    trucks = [route for route in record["fleet.route"] if route["profile"] == "truck"]
+    for route in trucks:
+        route["got"] = next(it["got"] for it in trucks if it["edge"] == route["edge"])
+
+
+@breaks("profiles-agree")
+def a_truck_keeps_another_of_two_rows(record):
+    record["fleet.final"][0]["weights"]["truck"][0] -= 1
+
+
+@breaks("profiles-agree")
+def a_van_takes_longer_than_the_car(record):
+    record["fleet.final"][0]["times"]["van"][0] += 1
 
 
 @breaks("row-expiry")

@@ -1,4 +1,7 @@
-"""A bank is followed into a folder, by a follower that is killed now and then."""
+"""A bank is followed into a folder, by a follower that is killed now and then.
+
+A standby reads that folder throughout, and is promoted at the end. The bank is protected.
+"""
 
 import json
 import random
@@ -12,7 +15,7 @@ from loads.bank import ACCOUNTS, OPENING_BALANCE, Bank
 from loads.space import SpaceLoad, until
 from record import now
 
-COPY = "audit-diary-copy"
+COPY, STANDBY = "audit-diary-copy", "audit-diary-standby"
 RESTORES = 3
 
 
@@ -28,9 +31,29 @@ class Diary(SpaceLoad):
         self.target = self.options.record / "diary.target"
         self.points = []
         self.follow()
+        self.drop(f"/v1/spaces/{STANDBY}")
+        self.standby = None
+        self.command("protect", "audit-diary")
 
     def steps(self):
-        return [(self.transfer, 0.1), (self.kill_follower, 20)]
+        return [(self.transfer, 0.1), (self.kill_follower, 20), (self.stand_by, 2), (self.try_drop, 2)]
+
+    def command(self, verb, space):
+        commands.output("blackboard", verb, "--cluster", self.options.cluster, "--space", space)
+
+    def try_drop(self):
+        self.caller.once("diary.drop", "DELETE", self.space, answers=(400,))
+
+    def stand_by(self):
+        """As a supervisor would, it starts the standby again if that has ended."""
+        if not self.points or self.standby and self.standby.poll() is None:
+            return
+        if self.standby:
+            self.recorder.add("diary.standby_ended", exit=self.standby.returncode, end=now())
+        where = "--cluster", self.options.cluster, "--space", STANDBY
+        line = commands.line("blackboard", "restore", *where, "--follow", self.target)
+        with open(self.options.record / "standby.log", "a") as log:
+            self.standby = subprocess.Popen(line, stdout=log, stderr=log)
 
     def transfer(self):
         self.write("diary.transfer", "Transfer", [self.draw()])
@@ -62,6 +85,10 @@ class Diary(SpaceLoad):
             saved = now()
             until(lambda: self.points and self.points[-1] > saved, "a new point")
         self.stop_follower()
+        self.command("unprotect", "audit-diary")
+        self.command("promote", STANDBY)
+        self.standby.wait(60)
+        self.note_state("diary.promoted", STANDBY, self.points[-2], now())
         for number in random.sample(
             range(1, len(self.points)), min(RESTORES, len(self.points) - 1)
         ):
@@ -70,13 +97,16 @@ class Diary(SpaceLoad):
         shutil.rmtree(self.target)
 
     def restore(self, covered, at):
-        self.drop(copy := f"/v1/spaces/{COPY}")
+        self.drop(f"/v1/spaces/{COPY}")
         where = "--cluster", self.options.cluster, "--space", COPY, "--partitions", 3
         instant = datetime.fromtimestamp(at, timezone.utc).isoformat()
         commands.output("blackboard", "restore", *where, self.target, "--at", instant)
-        self.settle("diary.await", copy)
+        self.note_state("diary.restored", COPY, covered, at)
+
+    def note_state(self, op, name, covered, at):
+        self.settle("diary.await", copy := f"/v1/spaces/{name}")
         found = {
             kind: self.scan("diary.scan", kind, space=copy)["tuples"]
             for kind in ("Account", "Receipt")
         }
-        self.recorder.add("diary.restored", covered=covered, at=at, **found)
+        self.recorder.add(op, covered=covered, at=at, **found)

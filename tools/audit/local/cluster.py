@@ -15,9 +15,9 @@ from record import now
 
 NODES = 5
 SLOTS = NODES + 1
-SMALL_GRAPHS = "roads", "maps", "town"
+SMALL_GRAPHS = "roads", "maps", "town", "fleet"
 SPACES = {"--meridian": "audit-roads", "--rush": "audit-rush", "--maps": "audit-maps"}
-SPACES |= {"--town": "audit-town"}
+SPACES |= {"--town": "audit-town", "--fleet": "audit-fleet"}
 SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2, 3) for graph in SMALL_GRAPHS}
 SERVICES |= {"rush-1": "audit-rush", "rush-2": "audit-rush"}
 REGIONS = {f"{graph}-{n}": f"{n}/2" for n in (1, 2) for graph in SMALL_GRAPHS}
