@@ -174,3 +174,4 @@ It read every line that had been changed or removed in a test since the fourth r
 - For continuous backup, `LevelGatesTest` allows `Archive`, `ArchitectureTest` has the two new modules, `AccessTest` has the guards' commands and restores with `--paused`, and a fifth of the short seeds run a follower.
 - The audit's sample record gained the followed bank and the rows that expire, each from a run of its own. The line that says that such a workload finished was added afterwards.
 - `ManualTest` expects the rule of the new example on parts.
+- The audit's sample record gained the profiles and the tuples in doubt. Its followed bank was recorded anew, since that workload now has a standby and is protected. `backup-instant` judges as before, and its doctored records are the same.
