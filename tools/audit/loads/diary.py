@@ -36,7 +36,12 @@ class Diary(SpaceLoad):
         self.command("protect", "audit-diary")
 
     def steps(self):
-        return [(self.transfer, 0.1), (self.kill_follower, 20), (self.stand_by, 2), (self.try_drop, 2)]
+        return [
+            (self.transfer, 0.1),
+            (self.kill_follower, 20),
+            (self.stand_by, 2),
+            (self.try_drop, 2),
+        ]
 
     def command(self, verb, space):
         commands.output("blackboard", verb, "--cluster", self.options.cluster, "--space", space)
