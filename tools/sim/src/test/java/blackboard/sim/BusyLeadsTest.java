@@ -41,6 +41,40 @@ class BusyLeadsTest {
     assertThat(leaders()).doesNotContain(victim);
   }
 
+  @Test
+  void theyStayThroughAShortSpellAndOneGoesInALongOne() {
+    nodes.addAll(script.cluster.nodes());
+    work(16);
+    List<SimNode> before = leaders();
+    SimNode victim = script.leader(script.partition(1));
+    victim.stealTime(40);
+    work(1);
+    victim.stealTime(0);
+    work(2);
+    assertThat(script.health().slowNodes()).containsExactly(victim.id());
+    assertThat(leaders()).isEqualTo(before);
+    victim.stealTime(40);
+    work(5);
+    assertThat(leaders()).isNotEqualTo(before);
+  }
+
+  @Test
+  void thoseThatHaveJustComeBackAreWeighedToo() {
+    nodes.addAll(script.cluster.nodes());
+    work(16);
+    SimNode victim = script.leader(script.partition(1));
+    victim.stealTime(85);
+    work(6);
+    victim.stealTime(0);
+    for (int second = 0; second < 30 && !leaders().contains(victim); second++) {
+      work(1);
+    }
+    victim.stealTime(25);
+    work(3);
+    assertThat(script.health().slowNodes()).containsExactly(victim.id());
+    assertThat(leaders()).contains(victim);
+  }
+
   private void work(int seconds) {
     long endNanos = script.world.timeline().nanos() + seconds * SECONDS;
     for (; script.world.timeline().nanos() < endNanos; key += 100) {

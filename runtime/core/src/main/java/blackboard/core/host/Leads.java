@@ -22,17 +22,53 @@ final class Leads {
   /** For so long a follower's beats may not count a lead that it was handed. */
   private static final long UNTOLD_NANOS = 3L * CHECKUP_MILLIS * 1_000_000;
 
+  /** The weight of a checkup in a node's lasting loss, which thus covers about two seconds. */
+  private static final double NEWEST_WEIGHT = 0.25;
+
+  /**
+   * A new coordinator must hear from every partition before any run goes on. With so many children
+   * that costs a run ten times what a bearable loss does (journal/leads-that-pile-up.md).
+   */
+  private static final int MANY_CHILDREN = 100;
+
+  private static final int COORDINATORS_BEARABLE_PERCENT = 40;
+
   private record Handed(int node, long nanos) {}
+
+  /** A node as it would be with so many busy leads. */
+  record Prospect(Vitals vitals, double lastingStolenPercent, long busyLeads) {
+    /** How many times as long a run takes it as a sound node that leads nothing. */
+    double burden() {
+      double crowding = vitals.cores() == 0 ? 1 : 1 + (double) busyLeads / vitals.cores();
+      return crowding * 100 / Math.max(1, 100 - lastingStolenPercent);
+    }
+  }
 
   private final Links links;
   private final Owner owner;
   private final Loop loop;
   private final ArrayDeque<Handed> untold = new ArrayDeque<>();
+  private final Map<Integer, Double> lastingStolenPercents = new HashMap<>();
+  private double ownLastingStolenPercent;
 
   Leads(Links links, Owner owner, Loop loop) {
     this.links = links;
     this.owner = owner;
     this.loop = loop;
+  }
+
+  /** A spell of a second or two is over before a busy lead's move has paid for itself. */
+  void noteCheckup() {
+    ownLastingStolenPercent = lasting(ownLastingStolenPercent, links.ownVitals());
+    lastingStolenPercents.keySet().retainAll(links.linked());
+    for (int node : links.linked()) {
+      double before = lastingStolenPercents.getOrDefault(node, 0.0);
+      lastingStolenPercents.put(node, lasting(before, links.vitalsOf(node)));
+    }
+  }
+
+  private static double lasting(double before, Vitals now) {
+    return before + NEWEST_WEIGHT * (now.stolenPercent() - before);
   }
 
   /**
@@ -52,18 +88,19 @@ final class Leads {
     Map<Integer, Integer> handed = new HashMap<>();
     for (Replica replica : led) {
       boolean isBusy = workOf(replica) > 0;
-      long kept = busyLeads;
+      boolean bearsTheft =
+          ownLastingStolenPercent < COORDINATORS_BEARABLE_PERCENT && coordinatesMany(replica);
+      var staying = new Prospect(own, ownLastingStolenPercent, busyLeads);
       List<Integer> takers =
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
               .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), own))
-              .filter(node ->
-                  toAnyone || !isBusy || pays(own, kept, links.vitalsOf(node), withOneMore(node)))
+              .filter(node -> toAnyone || !bearsTheft || !isOnlyRobbed(own, links.vitalsOf(node)))
+              .filter(node -> toAnyone || !isBusy || pays(staying, withOneMore(node)))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())
-                      .thenComparingDouble(
-                          node -> isBusy ? burden(links.vitalsOf(node), withOneMore(node)) : 0)
+                      .thenComparingDouble(node -> isBusy ? withOneMore(node).burden() : 0)
                       .thenComparing(node -> handed.getOrDefault(node, 0)))
               .toList();
       for (int node : takers) {
@@ -80,31 +117,35 @@ final class Leads {
     }
   }
 
-  private int workOf(Replica replica) {
-    return owner.work(replica.group).orElse(0);
+  /** One that has only just come counts as busy, or a relapse would send all away unweighed. */
+  int workOf(Replica replica) {
+    return owner.work(replica.group).orElse(1);
   }
 
-  private long withOneMore(int node) {
-    return links.vitalsOf(node).busyLeads()
-        + untold.stream().filter(it -> it.node == node).count()
-        + 1;
+  private static boolean coordinatesMany(Replica replica) {
+    return replica.group.partition() == 0 && replica.children().size() >= MANY_CHILDREN;
+  }
+
+  private Prospect withOneMore(int node) {
+    Vitals vitals = links.vitalsOf(node);
+    return new Prospect(
+        vitals,
+        lastingStolenPercents.getOrDefault(node, 0.0),
+        vitals.busyLeads() + untold.stream().filter(it -> it.node == node).count() + 1);
   }
 
   /**
-   * A run's work comes to all leaders at once, so a node with more busy ones than cores is slow
-   * too. That is weighed only against stolen time: any other ailment is worse than a queue.
+   * A run's work comes to all leaders at once, so each busy one slows the others. That is weighed
+   * only against stolen time: any other ailment is worse than a queue.
    */
-  static boolean pays(Vitals own, long ownLeads, Vitals follower, long followersLeads) {
-    return !own.limps()
-        || Gauge.STOLEN.lag(own, follower) < LEAST_GAIN
-        || Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) >= 1
-        || burden(follower, followersLeads) < burden(own, ownLeads);
+  static boolean pays(Prospect own, Prospect follower) {
+    return !isOnlyRobbed(own.vitals, follower.vitals) || follower.burden() < own.burden();
   }
 
-  /** How many times as long a run takes a node with so many busy leads as on cores to spare. */
-  private static double burden(Vitals node, long busyLeads) {
-    double crowding = node.cores() == 0 ? 1 : Math.max(1, (double) busyLeads / node.cores());
-    return crowding * 100 / Math.max(1, 100 - node.stolenPercent());
+  private static boolean isOnlyRobbed(Vitals own, Vitals follower) {
+    return own.limps()
+        && Gauge.STOLEN.lag(own, follower) >= LEAST_GAIN
+        && Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) < 1;
   }
 
   /**
