@@ -108,7 +108,7 @@ public final class Bench {
     for (Fleet.Result other : fleet == null ? List.<Fleet.Result>of() : fleet.results()) {
       traffic.add(other.traffic());
       delays.add(other.delays());
-      other.refusals().forEach(shared.refusals::putIfAbsent);
+      shared.failures.addAll(other.failures());
       otherCores += other.cores();
     }
     rowsToCheck(traffic).forEach(rows -> rows.addTo(history));
@@ -163,7 +163,7 @@ public final class Bench {
           return new Fleet.Result(
               traffic.packed(),
               bench.delays().packed(),
-              shared.refusals,
+              shared.failures.list(),
               meter.usage().driverCores());
         });
   }

@@ -42,6 +42,7 @@ public record BenchReport(
     double serviceCores,
     double driverCores,
     Map<Integer, String> refusals,
+    List<Failure> failures,
     List<Aftermath> events,
     @Nullable Calm betweenEvents,
     List<Second> timeline) {
@@ -61,6 +62,21 @@ public record BenchReport(
       return checked > 0 && wrong.isEmpty() && complete;
     }
   }
+
+  /**
+   * The requests of one driver that one service failed in one way.
+   *
+   * @param status HTTP's, or that of a {@link NoReply}
+   * @param firstSecond negative in the warm-up
+   */
+  public record Failure(
+      int driver,
+      int service,
+      int status,
+      long count,
+      int firstSecond,
+      int lastSecond,
+      String example) {}
 
   record Second(int second, Summary freshness, Summary acknowledgements, Summary lookups) {}
 
@@ -151,7 +167,8 @@ public record BenchReport(
         meter.seesCluster() ? Double.valueOf(usage.nodeCores() + usage.serviceCores()) : null,
         usage.serviceCores(),
         usage.driverCores() + otherDriversCores,
-        shared.refusals,
+        shared.failures.firstExamples(),
+        shared.failures.list(),
         shared.plan.events().stream().map(e -> aftermath(e, shared.plan, fresh, answered)).toList(),
         Calm.of(shared.plan, fresh, acknowledged, answered),
         IntStream.range(0, seconds)

@@ -52,7 +52,7 @@ public final class Fleet implements AutoCloseable {
   record Result(
       SentTraffic.Packed traffic,
       LookupDelays.Packed delays,
-      Map<Integer, String> refusals,
+      List<BenchReport.Failure> failures,
       double cores) {}
 
   private record Start(LoadPlan plan, boolean byRegion, TrafficHistory history, long nanos) {}

@@ -1,6 +1,9 @@
 package meridian.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import blackboard.net.Credentials;
+import blackboard.net.Descriptors;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLEngine;
 import meridian.service.ServiceClient;
@@ -57,7 +61,13 @@ final class HttpPool {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final byte[] NOTHING = {};
 
+  /** Of all pools. A driver that is behind has every one of them grow, until it has no file left. */
+  private static final AtomicInteger PROCESS_CONNECTIONS = new AtomicInteger();
+
+  private static final int QUARTERS_OF_OPEN_FILES = 2;
+
   interface Listener {
+    /** With a {@link NoReply}, the body is empty or tells the cause. */
     void replied(int status, byte[] body);
 
     /** The request has a connection at last, and is written to it. */
@@ -143,7 +153,10 @@ final class HttpPool {
 
   private void growIfDue() {
     int count = connections.size() + connecting;
-    boolean due = count == 0 || System.nanoTime() - connectedNanos >= connectEveryNanos;
+    boolean due =
+        count == 0
+            || (System.nanoTime() - connectedNanos >= connectEveryNanos
+                && !Descriptors.areUsedUp(PROCESS_CONNECTIONS.get(), QUARTERS_OF_OPEN_FILES));
     if (due && connecting < Math.min(waiting.size(), MAX_CONNECTING) && count < MAX_CONNECTIONS) {
       connectedNanos = System.nanoTime();
       connect();
@@ -166,13 +179,20 @@ final class HttpPool {
                     new HttpObjectAggregator(MAX_REPLY_BYTES),
                     connection);
             connections.add(connection);
+            PROCESS_CONNECTIONS.incrementAndGet();
             connection.greet();
             growIfDue();
-          } else if (!waiting.isEmpty()) {
-            waiting.remove().listener().replied(NoReply.NOT_CONNECTED.status(), NOTHING);
+          } else if (connections.isEmpty() && !waiting.isEmpty()) {
+            // While any connection is left, it takes the waiting requests in turn.
+            waiting.remove().listener().replied(NoReply.NOT_CONNECTED.status(), words(attempt.cause()));
             growIfDue();
           }
         });
+  }
+
+  private static byte[] words(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null ? failure.toString().getBytes(UTF_8) : words(cause);
   }
 
   private void expire() {
@@ -206,6 +226,7 @@ final class HttpPool {
     private final ArrayDeque<Connection> idle = regular ? idleRegulars : idleSpares;
     private @Nullable Request request;
     private boolean replyHasBegun;
+    private byte[] failure = NOTHING;
 
     Connection(DirectChannel channel) {
       this.channel = channel;
@@ -274,18 +295,20 @@ final class HttpPool {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       connections.remove(this);
+      PROCESS_CONNECTIONS.decrementAndGet();
       idle.remove(this);
       if (regular) {
         missingRegulars++;
       }
       if (request != null) {
         NoReply cause = request.deadline() < System.nanoTime() ? NoReply.TIMED_OUT : NoReply.BROKEN;
-        request.listener().replied(cause.status(), NOTHING);
+        request.listener().replied(cause.status(), failure);
       }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      failure = words(cause);
       var _ = channel.close();
     }
   }

@@ -142,7 +142,7 @@ final class LookupLane {
       shared.samples.offer(one.lookup(), body);
       shared.answered.increment();
     } else {
-      shared.refused(status, body);
+      shared.refused(service, status, body);
     }
     delays.add(one.lookup().kind(), service, one.second(), delay);
     shared.unanswered.decrement();

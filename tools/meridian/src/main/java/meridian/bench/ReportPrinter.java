@@ -80,9 +80,23 @@ public record ReportPrinter(BenchReport report, PrintStream out) {
       row("  acknowledgements", calm.acknowledgements());
       row("  lookups", calm.lookups());
     }
-    report
-        .refusals()
-        .forEach((status, text) -> out.printf("first failure (%d): %s%n", status, text));
+    report.refusals().forEach(this::failures);
+  }
+
+  private void failures(int status, String example) {
+    out.printf("first failure (%d): %s%n", status, example);
+    List<BenchReport.Failure> alike =
+        report.failures().stream().filter(it -> it.status() == status).toList();
+    for (BenchReport.Failure it : alike.subList(0, Math.min(alike.size(), MAX_FAULTS_SHOWN))) {
+      out.printf(
+          "  %,d from driver %d to service %d, in seconds %d to %d%n",
+          it.count(), it.driver(), it.service(), it.firstSecond(), it.lastSecond());
+    }
+    if (alike.size() > MAX_FAULTS_SHOWN) {
+      out.printf(
+          "  and %,d more, which --json lists%n",
+          alike.stream().skip(MAX_FAULTS_SHOWN).mapToLong(BenchReport.Failure::count).sum());
+    }
   }
 
   public void table() {

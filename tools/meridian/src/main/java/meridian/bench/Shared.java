@@ -1,10 +1,6 @@
 package meridian.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import meridian.generate.DriverShare;
@@ -32,13 +28,13 @@ final class Shared {
   /** Requests that are sent and have no final outcome yet. */
   final LongAdder unanswered = new LongAdder();
 
-  /** The first reply seen with each status other than 200. */
-  final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
+  final Failures failures;
 
   Shared(LoadPlan plan, DriverShare share, Balancer balancer, int serviceCount, int vertexCount) {
     this.balancer = balancer;
     this.plan = plan;
     this.share = share;
+    failures = new Failures(share.index());
     samples = new Samples(plan.checks(), vertexCount);
     openEdges = new OpenEdges();
     sightings = Stream.generate(Sightings::new).limit(serviceCount).toList();
@@ -46,9 +42,8 @@ final class Shared {
     clock = Clock.startingAt(-plan.warmUpSeconds() - 0.5);
   }
 
-  void refused(int status, byte[] body) {
-    refusals.computeIfAbsent(
-        status, _ -> status < 1 ? NoReply.describe(status) : new String(body, UTF_8));
+  void refused(int service, int status, byte[] body) {
+    failures.add(service, clock.now(), status, body);
   }
 
   /** When every service had shown a run; infinite if one never did. */

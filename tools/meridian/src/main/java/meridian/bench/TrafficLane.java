@@ -158,25 +158,26 @@ final class TrafficLane {
   }
 
   private void send(TrafficRequest request, String body, long turn) {
+    int service = shared.balancer.serviceForTraffic((int) turn, services);
     HttpPool.Listener listener =
         (status, reply) -> {
           if (status == 200) {
-            saved(request, reply);
+            saved(request, service, reply);
             return;
           }
           request.refused = true;
-          shared.refused(status, reply);
+          shared.refused(service, status, reply);
           if (!loop.isShuttingDown()) {
             Runnable again = () -> send(request, body, turn + 1);
             var _ = loop.schedule(again, RETRY_MILLIS, TimeUnit.MILLISECONDS);
           }
         };
     services
-        .get(shared.balancer.serviceForTraffic((int) turn, services))
+        .get(service)
         .post("/v1/traffic", keyPrefix + request.number, body, listener);
   }
 
-  private void saved(TrafficRequest request, byte[] reply) {
+  private void saved(TrafficRequest request, int service, byte[] reply) {
     Receipt receipt = JsonMapper.shared().readValue(reply, Receipt.class);
     if (receipt.rejected().isEmpty()) {
       request.saved = shared.clock.now();
@@ -193,7 +194,7 @@ final class TrafficLane {
       }
       shared.savedRows.add(request.edges.length);
     } else {
-      shared.refused(200, JsonMapper.shared().writeValueAsBytes(receipt.rejected().getFirst()));
+      shared.refused(service, 200, JsonMapper.shared().writeValueAsBytes(receipt.rejected().getFirst()));
     }
     open--;
     shared.unanswered.decrement();

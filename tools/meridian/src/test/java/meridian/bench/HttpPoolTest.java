@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.web.Response;
@@ -9,10 +10,17 @@ import blackboard.wire.access.Need;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,10 +104,39 @@ class HttpPoolTest {
     arrived.acquire();
     server.close();
 
-    assertThat(broken.join()).isEqualTo(NoReply.BROKEN.status() + " 0");
-    String refused = NoReply.NOT_CONNECTED.status() + " 0";
+    assertThat(broken.join()).startsWith(NoReply.BROKEN.status() + " ");
+    String refused = NoReply.NOT_CONNECTED.status() + " ";
     // Idle connections break first.
-    assertThat(Stream.generate(() -> get("/held")).limit(5)).contains(refused);
+    assertThat(Stream.generate(() -> get("/held")).limit(5)).anyMatch(it -> it.startsWith(refused));
+  }
+
+  @Test
+  void aRequestOutlastsAFailureToOpenOneMoreConnection() throws Exception {
+    var replies = new LinkedBlockingQueue<String>();
+    HttpPool.Listener listener = (status, body) -> replies.add(status + " " + new String(body, UTF_8));
+    HttpPool narrow;
+    Socket only;
+    try (var port = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      URI url = URI.create("http://127.0.0.1:" + port.getLocalPort());
+      narrow = new HttpPool(loop, new ServiceClient(url, Optional.empty()), 0, 1);
+      loop.execute(() -> narrow.get("/first", listener));
+      only = port.accept();
+    }
+    try (only) {
+      var lines = new BufferedReader(new InputStreamReader(only.getInputStream(), UTF_8));
+      assertThat(lines.readLine()).startsWith("GET /first");
+      loop.execute(() -> narrow.get("/second", listener));
+      assertThat(replies.poll(500, TimeUnit.MILLISECONDS)).isNull();
+
+      byte[] reply = "HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok".getBytes(UTF_8);
+      only.getOutputStream().write(reply);
+      assertThat(lines.lines().anyMatch(it -> it.startsWith("GET /second"))).isTrue();
+      only.getOutputStream().write(reply);
+      assertThat(List.of(replies.take(), replies.take())).containsOnly("200 ok");
+    }
+    // The connection may be found broken first.
+    loop.execute(() -> Stream.of("/third", "/fourth").forEach(it -> narrow.get(it, listener)));
+    assertThat(List.of(replies.take(), replies.take())).anyMatch(it -> it.contains("ConnectException"));
   }
 
   private String get(String target) {
