@@ -71,6 +71,10 @@ final class Checkup {
     return limp.ailment();
   }
 
+  boolean limpsForTheft() {
+    return limp.isForTheft();
+  }
+
   /** The groups of a node that cannot save the map would never hear of a move or a revision. */
   boolean isFitToLead() {
     return ailment().isEmpty() && !storage.hasNoRoomForBlob();

@@ -50,6 +50,7 @@ final class Leads {
   private final ArrayDeque<Handed> untold = new ArrayDeque<>();
   private final Map<Integer, Double> lastingStolenPercents = new HashMap<>();
   private double ownLastingStolenPercent;
+  private boolean limpsForTheft;
 
   Leads(Links links, Owner owner, Loop loop) {
     this.links = links;
@@ -58,7 +59,8 @@ final class Leads {
   }
 
   /** A spell of a second or two is over before a busy lead's move has paid for itself. */
-  void noteCheckup() {
+  void noteCheckup(boolean isForTheft) {
+    limpsForTheft = isForTheft;
     ownLastingStolenPercent = lasting(ownLastingStolenPercent, links.ownVitals());
     lastingStolenPercents.keySet().retainAll(links.linked());
     for (int node : links.linked()) {
@@ -95,8 +97,8 @@ final class Leads {
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
               .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), own))
-              .filter(node -> toAnyone || !bearsTheft || !isOnlyRobbed(own, links.vitalsOf(node)))
-              .filter(node -> toAnyone || !isBusy || pays(staying, withOneMore(node)))
+              .filter(node -> toAnyone || !bearsTheft || !isOnlyRobbed(own, links.vitalsOf(node), limpsForTheft))
+              .filter(node -> toAnyone || !isBusy || pays(staying, withOneMore(node), limpsForTheft))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())
@@ -138,14 +140,15 @@ final class Leads {
    * A run's work comes to all leaders at once, so each busy one slows the others. That is weighed
    * only against stolen time: any other ailment is worse than a queue.
    */
-  static boolean pays(Prospect own, Prospect follower) {
-    return !isOnlyRobbed(own.vitals, follower.vitals) || follower.burden() < own.burden();
+  static boolean pays(Prospect own, Prospect follower, boolean limpsForTheft) {
+    return !isOnlyRobbed(own.vitals, follower.vitals, limpsForTheft) || follower.burden() < own.burden();
   }
 
-  private static boolean isOnlyRobbed(Vitals own, Vitals follower) {
-    return own.limps()
-        && Gauge.STOLEN.lag(own, follower) >= LEAST_GAIN
-        && Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) < 1;
+  /** Once a spell is over, one slow sync or round trip must not send away what stayed through it. */
+  private static boolean isOnlyRobbed(Vitals own, Vitals follower, boolean limpsForTheft) {
+    return Gauge.STOLEN.lag(own, follower) < LEAST_GAIN
+        ? limpsForTheft
+        : own.limps() && Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) < 1;
   }
 
   /**

@@ -20,6 +20,7 @@ final class Limp {
   private static final int DOUBTFUL_FACTOR = 10;
 
   private Optional<String> ailment = Optional.empty();
+  private boolean isForTheft;
   private long illMillis;
   private long wellMillis;
   private long sinceRecoveryMillis = 2L * LONGEST_RECOVERY_MILLIS;
@@ -27,6 +28,11 @@ final class Limp {
 
   Optional<String> ailment() {
     return ailment;
+  }
+
+  /** Whether it limps, and its last lasting symptom was stolen time. */
+  boolean isForTheft() {
+    return isForTheft && ailment.isPresent();
   }
 
   boolean isWell() {
@@ -51,6 +57,7 @@ final class Limp {
             relapse ? Math.min(2 * recoveryMillis, LONGEST_RECOVERY_MILLIS) : RECOVERY_MILLIS;
       }
       ailment = symptom.map(Comparison.Symptom::words);
+      isForTheft = isStolen;
       wellMillis = 0;
     } else if (ailment.isPresent() && symptom.isEmpty()) {
       wellMillis += isDoubtful ? CHECKUP_MILLIS / DOUBTFUL_FACTOR : CHECKUP_MILLIS;
