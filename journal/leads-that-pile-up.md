@@ -59,3 +59,53 @@ Counting the theft twice would hand everything over there. In the model it gives
 
 [The third run](where-the-time-goes.md#the-third-table) had half as many moves, and nearly the same pile: 3.3 times the mean work on the busiest node, against 3.5. The model had promised more.
 Probably leads leak away whenever a move pays for a moment, and none returns while its node is called slow. That was true of 17 to 26 nodes at any time.
+
+## Choosing by expected time gains little
+
+That run's table put the pile's cost at 100 ms of freshness, and advised that leads come back to a slow node as soon as that pays. **The estimate was wrong.** It took the robbed nodes' cores for as good as the others'.
+
+The run itself gives a node's time in the tier of subtrees, in ms, by what it led and what it had lost a second before:
+
+| Subtrees on 5 cores | Lost under 8% | 8 to 16% | 16 to 24% | 24 to 32% |
+|--:|--:|--:|--:|--:|
+| 1 | 44 | 53 | 61 | 66 |
+| 4 | 57 | 75 | 89 | 98 |
+| 7 | 89 | 110 | 124 | 145 |
+
+So time grows with the cores plus the leads, and not only once the leads outnumber the cores. A second replay used that fit, that run's thefts, and the nodes' rule for a verdict, on six draws of 16 triples.
+It comes close to the run, which had 151 ms and 230 moves a minute.
+
+| Rule | The last node's mean ms | Its p99 | Moves a minute | Subtrees on the busiest |
+|---|--:|--:|--:|--:|
+| Nothing moves | 230 | 462 | 0 | 3.0 |
+| As in that run | 146 | 305 | 221 | 6.8 |
+| The fitted time in place of the old one | 145 | 305 | 183 | 6.9 |
+| **That, with the loss averaged over 2 s** | 145 | 297 | 127 | 6.4 |
+| The fitted time, and leads come back when that pays | 144 | 312 | 605 | 6.1 |
+| The same with the average | 142 | 293 | 249 | 6.0 |
+| The same, for a gain of a tenth only | 142 | 293 | 181 | 6.0 |
+| The same, to any replica | 142 | 292 | 186 | 6.0 |
+
+Coming back gains 3 ms for half as many moves again. When nodes read a quarter less than the replay assumes, it loses 7. It was not built. A triple with two robbed nodes has too few cores wherever its leads are; the cure for that is more cores.
+
+## The moves themselves were the tail
+
+Leaving out the minute after the death, these were the runs' mean freshness in ms, by what had moved just before:
+
+| Moved | Runs | Mean | Over a second |
+|---|--:|--:|--:|
+| Nothing | 2,251 | 648 | 2% |
+| A busy lead | 623 | 741 | 8% |
+| **The coordinator** | 22 | 1,025 | 55% |
+| The door | 4 | 1,245 | 2 of 4 |
+
+The coordinator has almost no work, so it went at every verdict and came back after each: 25 moves in ten minutes. A new one asks all 256 partitions for a confirmed report before anything goes on, and every run in flight waited about 400 ms.
+Staying costs far less. A run took 464 ms while the coordinator's machine lost under 5%, 484 at 25 to 30%, 508 at 30 to 35%, and over 600 beyond that.
+So **a coordinator of 100 partitions or more now stays until its averaged loss is 40%.** Smaller spaces' moves were [cheap when measured](a-machines-real-speed.md#what-a-handover-costs), and keep the old rule. Making the roll call quicker would help a death too, but changes a protocol, and was not tried.
+
+**Two leaks** also sent busy leads away without weighing them, and none came back until the verdict lifted:
+
+- A node stays slow for at least 10 s after a spell. In that time, one sync or round trip that was halfway to its limit counted as another ailment, for which everything goes. The simulator showed this, with one sync of 33 ms.
+- A lead's work is unknown for its first 5 to 10 s, and counted as none. So a relapse sent away all that had just come back.
+
+How often either happened in that run is not known. `BusyLeadsTest` and `WideCoordinatorTest` cover all of this.

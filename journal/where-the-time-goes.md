@@ -203,3 +203,25 @@ So this run and the second are roughly alike, but it is one run each, and no cha
 6. **The lookups cannot be judged on shared hosts.** Stolen time at one minute says little about the next: its correlation was 0.52.
 
 The load took 669 s, against 880, and the services were warm 43 s after it.
+
+## The lookups that failed
+
+The third run's report kept one example of each kind of failure: "a new connection failed". It had no cause, driver, service or second. No service had logged anything.
+
+The driver had two faults. A pool opens another connection whenever requests wait, and if that attempt failed, it **failed a waiting request, though its other connections were sound.** And nothing bounded all pools together:
+a driver that is behind has all 153 of its lookups' pools grow, by 300 connections a second, and never closes one. By its late lookups, one driver was behind for three minutes in all, which is enough for up to 54,000. No other could have passed 17,000.
+So that driver very probably ran out of open files late in the run, and the join had nothing to do with it.
+
+Now a request waits for the connections that are left, pools stop growing at half of the limit on open files, and the report counts failures by driver, service and kind, with their seconds and the exception's words.
+
+## The fourth question
+
+Since then [busy leads and the coordinator move only for a lasting loss](leads-that-pile-up.md#the-moves-themselves-were-the-tail), and followers no longer repeat in vain.
+A replay says that no choice of leaders undoes the pile on nodes of 5 cores, so this run has as many nodes with 8, and drivers with 8 in place of 6.
+
+1. Does every request succeed, and what is the machines' limit on open files?
+2. How often do the coordinator and the door still move, and what sets the freshness p99 then?
+3. What tails do these hosts give a bare exchange of packets, with none of our programs running? That is the floor under the lookups' limit.
+4. If freshness misses its limit, at what rate does it keep it?
+
+One machine can answer none of these: it has neither the memory nor other tenants.

@@ -119,9 +119,9 @@ final class Leads {
     }
   }
 
-  /** One that has only just come counts as busy, or a relapse would send all away unweighed. */
-  int workOf(Replica replica) {
-    return owner.work(replica.group).orElse(1);
+  /** One that has only just come must be weighed too, or a relapse would send all away. */
+  private int workOf(Replica replica) {
+    return owner.work(replica.group).orElse(limpsForTheft ? 1 : 0);
   }
 
   private static boolean coordinatesMany(Replica replica) {
