@@ -61,7 +61,9 @@ final class HttpPool {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final byte[] NOTHING = {};
 
-  /** Of all pools. A driver that is behind has every one of them grow, until it has no file left. */
+  /**
+   * Of all pools. A driver that is behind has every one of them grow, until it has no file left.
+   */
   private static final AtomicInteger PROCESS_CONNECTIONS = new AtomicInteger();
 
   private static final int QUARTERS_OF_OPEN_FILES = 2;
@@ -184,7 +186,10 @@ final class HttpPool {
             growIfDue();
           } else if (connections.isEmpty() && !waiting.isEmpty()) {
             // While any connection is left, it takes the waiting requests in turn.
-            waiting.remove().listener().replied(NoReply.NOT_CONNECTED.status(), words(attempt.cause()));
+            waiting
+                .remove()
+                .listener()
+                .replied(NoReply.NOT_CONNECTED.status(), words(attempt.cause()));
             growIfDue();
           }
         });

@@ -172,9 +172,7 @@ final class TrafficLane {
             var _ = loop.schedule(again, RETRY_MILLIS, TimeUnit.MILLISECONDS);
           }
         };
-    services
-        .get(service)
-        .post("/v1/traffic", keyPrefix + request.number, body, listener);
+    services.get(service).post("/v1/traffic", keyPrefix + request.number, body, listener);
   }
 
   private void saved(TrafficRequest request, int service, byte[] reply) {
@@ -194,7 +192,8 @@ final class TrafficLane {
       }
       shared.savedRows.add(request.edges.length);
     } else {
-      shared.refused(service, 200, JsonMapper.shared().writeValueAsBytes(receipt.rejected().getFirst()));
+      shared.refused(
+          service, 200, JsonMapper.shared().writeValueAsBytes(receipt.rejected().getFirst()));
     }
     open--;
     shared.unanswered.decrement();

@@ -19,7 +19,14 @@ class FailuresTest {
 
     assertThat(first.list())
         .containsExactly(
-            new Failure(2, 5, unconnected, 1, -1, -1, "no reply: a new connection failed: Too many open files"),
+            new Failure(
+                2,
+                5,
+                unconnected,
+                1,
+                -1,
+                -1,
+                "no reply: a new connection failed: Too many open files"),
             new Failure(1, 5, 503, 2, 12, 30, "late"));
   }
 }

@@ -113,7 +113,8 @@ class HttpPoolTest {
   @Test
   void aRequestOutlastsAFailureToOpenOneMoreConnection() throws Exception {
     var replies = new LinkedBlockingQueue<String>();
-    HttpPool.Listener listener = (status, body) -> replies.add(status + " " + new String(body, UTF_8));
+    HttpPool.Listener listener =
+        (status, body) -> replies.add(status + " " + new String(body, UTF_8));
     HttpPool narrow;
     Socket only;
     try (var port = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
@@ -136,7 +137,8 @@ class HttpPoolTest {
     }
     // The connection may be found broken first.
     loop.execute(() -> Stream.of("/third", "/fourth").forEach(it -> narrow.get(it, listener)));
-    assertThat(List.of(replies.take(), replies.take())).anyMatch(it -> it.contains("ConnectException"));
+    assertThat(List.of(replies.take(), replies.take()))
+        .anyMatch(it -> it.contains("ConnectException"));
   }
 
   private String get(String target) {

@@ -97,8 +97,12 @@ final class Leads {
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
               .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), own))
-              .filter(node -> toAnyone || !bearsTheft || !isOnlyRobbed(own, links.vitalsOf(node), limpsForTheft))
-              .filter(node -> toAnyone || !isBusy || pays(staying, withOneMore(node), limpsForTheft))
+              .filter(node ->
+                  toAnyone
+                      || !bearsTheft
+                      || !isOnlyRobbed(own, links.vitalsOf(node), limpsForTheft))
+              .filter(
+                  node -> toAnyone || !isBusy || pays(staying, withOneMore(node), limpsForTheft))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())
@@ -141,14 +145,18 @@ final class Leads {
    * only against stolen time: any other ailment is worse than a queue.
    */
   static boolean pays(Prospect own, Prospect follower, boolean limpsForTheft) {
-    return !isOnlyRobbed(own.vitals, follower.vitals, limpsForTheft) || follower.burden() < own.burden();
+    return !isOnlyRobbed(own.vitals, follower.vitals, limpsForTheft)
+        || follower.burden() < own.burden();
   }
 
-  /** Once a spell is over, one slow sync or round trip must not send away what stayed through it. */
+  /**
+   * Once a spell is over, one slow sync or round trip must not send away what stayed through it.
+   */
   private static boolean isOnlyRobbed(Vitals own, Vitals follower, boolean limpsForTheft) {
     return Gauge.STOLEN.lag(own, follower) < LEAST_GAIN
         ? limpsForTheft
-        : own.limps() && Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) < 1;
+        : own.limps()
+            && Math.max(Gauge.LINKS.lag(own, follower), Gauge.DISK.lag(own, follower)) < 1;
   }
 
   /**

@@ -23,6 +23,11 @@ class LeadsTest {
       int stolen, int syncMillis, int leads, int theirs, int cores, boolean pays) {
     var own = new Vitals(1, syncMillis, 100, true, false, stolen, leads, cores);
     var follower = new Vitals(1, 0, 100, false, true, 10, theirs - 1, cores);
-    assertThat(Leads.pays(new Leads.Prospect(own, stolen, leads), new Leads.Prospect(follower, 10, theirs), stolen > 10)).isEqualTo(pays);
+    assertThat(
+            Leads.pays(
+                new Leads.Prospect(own, stolen, leads),
+                new Leads.Prospect(follower, 10, theirs),
+                stolen > 10))
+        .isEqualTo(pays);
   }
 }
