@@ -159,6 +159,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A restore that is whole or absent](restoring-whole.md)
 - [Continuous backup from the differences between versions](continuous-backup.md)
 - [A standby is a restore that keeps reading](warm-standby.md)
+- [Repartitioning: a seal, a last version and an heir](repartitioning.md), which is left out of 0.7.0
 - [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
 - [Pushing changes to mirrors](pushing-changes.md)
 - [Why a command takes a third of a second](starting-a-command.md)
