@@ -213,6 +213,7 @@ a driver that is behind has all 153 of its lookups' pools grow, by 300 connectio
 So that driver very probably ran out of open files late in the run, and the join had nothing to do with it.
 
 Now a request waits for the connections that are left, pools stop growing at half of the limit on open files, and the report counts failures by driver, service and kind, with their seconds and the exception's words.
+On one machine, with `ulimit -n 160` and one of two services stopped for 4 s, 0.6.0's driver failed 242 of 4,603 lookups with the same message, and the new one none.
 
 ## The fourth question
 

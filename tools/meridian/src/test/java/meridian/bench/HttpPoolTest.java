@@ -117,7 +117,7 @@ class HttpPoolTest {
         (status, body) -> replies.add(status + " " + new String(body, UTF_8));
     HttpPool narrow;
     Socket only;
-    try (var port = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (var port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       URI url = URI.create("http://127.0.0.1:" + port.getLocalPort());
       narrow = new HttpPool(loop, new ServiceClient(url, Optional.empty()), 0, 1);
       loop.execute(() -> narrow.get("/first", listener));
