@@ -63,6 +63,7 @@ public final class Admission {
   private long granted;
   private long grantedMillis;
   private long calmMillis;
+  private long behindSinceMillis;
 
   /** For a partition that has memory for so many tasks. */
   public Admission(long mostTasks, long nowMillis) {
@@ -79,6 +80,9 @@ public final class Admission {
   /** Must come before each batch and each question. */
   public void advanceTo(long millis) {
     nowMillis = millis;
+    if (!isBehind()) {
+      behindSinceMillis = millis;
+    }
     queue.advanceTo(millis);
     runs.advanceTo(millis);
     if (millis - grantedMillis >= GRANT_MILLIS) {
@@ -154,9 +158,13 @@ public final class Admission {
         : workload.excessMillis() > REFUSING_MILLIS && trickle.triggers() == 0;
   }
 
-  /** When there may be room again. */
+  /**
+   * When there may be room again. After a quiet spell the pace is next to nothing, and any queue
+   * seems endless, so nobody is put off for longer than this leader has been behind.
+   */
   public int retryMillis() {
-    long millis = Math.min(workload.excessMillis(), trickle.millisUntilNext());
+    long foretold = Math.min(workload.excessMillis(), trickle.millisUntilNext());
+    long millis = Math.min(foretold, nowMillis - behindSinceMillis);
     return Math.clamp(millis, LEAST_RETRY_MILLIS, Trickle.MOST_DEBT_MILLIS);
   }
 

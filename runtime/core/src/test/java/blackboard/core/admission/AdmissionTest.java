@@ -76,6 +76,17 @@ class AdmissionTest {
   }
 
   @Test
+  void aWriterIsPutOffForNoLongerThanItsLeaderHasBeenBehind() {
+    while (millis < 10_000) step(new Admission.Figures(false, 0, 0, 0, 0, 0, 0));
+    var burst = new Admission.Figures(false, 0, MOST_TASKS / 2, MOST_TASKS / 2, 0, 0, 0);
+    step(burst);
+    assertThat(admission.refuses(1)).isTrue();
+    assertThat(admission.retryMillis()).isLessThan(50);
+    while (millis < 13_000) step(burst);
+    assertThat(admission.retryMillis()).isGreaterThan(2000);
+  }
+
+  @Test
   void aReceiverThatHasRoomAgainHoldsNobodyBack() {
     var idle = new Admission.Figures(false, 0, 0, 0, 0, 0, 0);
     admission.hear(1, 500);
