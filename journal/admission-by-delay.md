@@ -77,6 +77,30 @@ The outside script now ends within its 20 s. In the simulator (`BurstsTest`), ab
 Another seed took 7.5 and 3.7 s. On a third, leads kept moving, each new leader began without a limit, and the work took 50 s and more.
 A slow partition that only its own tier feeds is still not heard.
 
+## The first burst after a quiet spell
+
+On 12 quiet cores `short-relay` still ran at 4.9, 4.9 and 5.7 million tasks a second, against 0.6.0's 7.4, 9.7 and 11.5. I blamed the target, and tried a longer one, shorter pauses, a longer memory of the pace, more free tasks and no hearsay.
+The times at which the forty writes ended showed something else: **one stall of 2.05 s, after the third to fifth write,** in five of six settings, and with asking switched off too.
+
+A pace is measured by the wall clock, so an idle leader's is next to nothing. For a burst's first 100 ms any queue seemed endless, a piece was refused, and its client waited for the longest time that it accepts.
+
+| Option | Verdict |
+|---|---|
+| Count only busy time in the pace | The truer figure, but runs and the trickle use it too, and a new leader would still have none. Not built. |
+| **Put nobody off for longer than the leader has been behind** | Chosen. A wrong estimate costs 20 ms, then 40, and a lasting jam gives the same advice as before. |
+
+Each cluster below ran `short-relay` twice and then `short-hot`. Figures are millions of tasks a second.
+
+| | `short-relay`, first | Second | `short-hot` |
+|---|---|---|---|
+| 0.6.0 | 6.5, 6.0, 5.2 | 8.0, 8.2, 8.7 | 3.1, 4.0, 3.9 |
+| With the change, in turn with it | 5.3, 5.8, 6.4 | 9.3, 6.8, 7.7 | 3.4, 3.2, 3.2 |
+| And pauses of 20 ms at most | 5.4 | 6.8 | 3.5 |
+| And a target of 200 ms as well | 5.8 | 7.3 | 3.7 |
+| No admission by delay at all | 4.3 | 6.2 | 2.4 |
+
+So what may be left of `short-hot`'s loss is not admission's.
+
 ## Wrong guesses
 
 - **All waiting tasks count.** Tasks that wait for a dead partition, or for memory, would then have closed live partitions at 4,096 tasks. Only ready ones count, which leaves contended rounds to the old count.
