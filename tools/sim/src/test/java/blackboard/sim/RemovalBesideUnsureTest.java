@@ -4,7 +4,10 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.sim.TreeSum.Note;
+import blackboard.wire.Group;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The operator's command repeats its order every second, for as long as a group waits. */
@@ -33,5 +36,49 @@ class RemovalBesideUnsureTest {
 
     assertThat(script.health().available()).as(script.cluster::describe).isTrue();
     assertThat(script.readAll(Note.class)).hasSize(NOTES);
+  }
+
+  /** A simulated node's --join names every machine that the cluster has had. */
+  @Test
+  void aLoneSurvivorDoesNotWaitForANodeThatHasLeftTheCluster() {
+    Script script = new Script(6, 12, new TreeSum(false));
+    SimNode passing = script.cluster.add();
+    script.rest();
+    script.operator.drain(passing);
+    script.rest();
+    script.runFor(10 * SECONDS);
+    assertThat(passing.hasLeft()).isTrue();
+    script.await(script.space.write(script.onePerPartition()));
+
+    List<Integer> control = script.placement(Group.CONTROL).replicas();
+    List<SimNode> holders =
+        IntStream.range(0, 12)
+            .mapToObj(number -> script.placement(script.partition(number)).replicas())
+            .filter(nodes -> nodes.stream().filter(control::contains).count() < 2)
+            .findFirst()
+            .orElseThrow()
+            .stream()
+            .map(script.cluster::node)
+            .toList();
+    SimNode survivor = holders.getFirst();
+    List<SimNode> lost = holders.subList(1, 3);
+    lost.forEach(SimNode::destroy);
+    lost.forEach(script.operator::remove);
+    assertThat(script.world.timeline().runUntil(() -> votesAlone(survivor), 60 * SECONDS)).isTrue();
+    Runnable mend = script.isolate(survivor);
+    script.runFor(SECONDS);
+    survivor.cutPower();
+    mend.run();
+    survivor.start();
+    script.runFor(60 * SECONDS);
+
+    assertThat(script.health().available()).as(script.cluster::describe).isTrue();
+    assertThat(script.readAll(Note.class)).hasSize(12);
+  }
+
+  private static boolean votesAlone(SimNode node) {
+    return node.status().stream()
+            .flatMap(status -> status.replicas().stream())
+            .anyMatch(replica -> replica.voters().equals(List.of(node.id())));
   }
 }

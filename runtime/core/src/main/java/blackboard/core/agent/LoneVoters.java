@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.control.LostMoves;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
 import blackboard.core.limits.HostTimings;
@@ -9,6 +10,8 @@ import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
@@ -43,6 +46,7 @@ final class LoneVoters {
   private final Network network;
   private final Host host;
   private final MapFeed feed;
+  private final AgentCalls calls;
   private final long callMillis;
   private final boolean acceptsLoss;
   private final Set<String> unheard = new TreeSet<>();
@@ -63,8 +67,10 @@ final class LoneVoters {
   private long mapVersionHeardOf;
   private String newestMapAddress = "";
   private boolean listening;
+  private boolean asksControl;
 
-  LoneVoters(int self, long cluster, NodeConfig config, Network network, Host host, MapFeed feed) {
+  LoneVoters(int self, long cluster, NodeConfig config, Network network, Host host, MapFeed feed, AgentCalls calls) {
+    this.calls = calls;
     this.feed = feed;
     this.self = self;
     this.cluster = cluster;
@@ -110,6 +116,10 @@ final class LoneVoters {
     if (!held.isEmpty() && feed.map().version() < mapVersionHeardOf) {
       feed.fetchFrom(newestMapAddress);
     }
+    if (!held.isEmpty() && !listening && !unheard.isEmpty() && !asksControl) {
+      asksControl = true;
+      calls.report(new ControlRequest.GetMap(), this::forgetThoseThatLeft);
+    }
     for (String address : awaited()) {
       if (beingAsked.add(address)) {
         byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
@@ -120,6 +130,22 @@ final class LoneVoters {
             callMillis,
             body -> heard(address, body.map(Codec.of(NodeReply.class)::decode)));
       }
+    }
+  }
+
+  /**
+   * A map that the control group has confirmed names every node that may have a later replica,
+   * unless it has lost entries. So an address in --join that it lacks has nothing to tell.
+   */
+  private void forgetThoseThatLeft(ControlReply reply) {
+    asksControl = false;
+    if (reply instanceof ControlReply.Current(ClusterMap map)
+        && map.version() <= feed.map().version()
+        && held.stream()
+            .allMatch(group ->
+                map.placement(group).filter(at -> !LostMoves.mayHaveMoved(at, map)).isPresent())) {
+      List<String> members = map.members().stream().map(Member::address).toList();
+      unheard.removeIf(address -> !members.contains(address) && !callers.contains(address));
     }
   }
 
