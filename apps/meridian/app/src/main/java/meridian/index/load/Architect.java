@@ -4,6 +4,7 @@ import blackboard.wire.control.DefaultPartitions;
 import blackboard.wire.control.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import meridian.index.build.CellTree;
 import meridian.rules.Blueprint;
 
@@ -23,6 +24,12 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
 
   /** A smaller part of a graph cannot keep a core busy. */
   private static final int LEAST_VERTICES_PER_PARTITION = 500_000;
+
+  /** What a real city's edge takes in one replica. */
+  private static final int BYTES_PER_EDGE = 80;
+
+  /** A node is roomy up to a third of its capacity, and a release needs room for two maps. */
+  private static final int PARTITIONS_PER_CAPACITY = 6;
 
   /** With fewer for each partition, one busy town would outweigh all else that its own has. */
   private static final int ENOUGH_SUBTREES = 5;
@@ -61,13 +68,23 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
   /** Cells differ in size, so their count is only known roughly. */
   private static final double SPARE = 1.25;
 
-  /** One thread repairs a partition's cells, so a large graph gets a partition for each core. */
-  public int partitionsOn(List<Member> members) {
+  /**
+   * One thread repairs a partition's cells, so a large graph gets a partition for each core. But a
+   * run waits for its slowest leader, so a great many nodes get one each only if fewer would not fit.
+   *
+   * @param capacityBytes gives that of the smallest node
+   */
+  public int partitionsOn(List<Member> members, long edgeCount, LongSupplier capacityBytes) {
     int nodes = members.size();
     int cores = members.stream().mapToInt(member -> member.profile().cores()).sum();
     int useful =
         Math.min(Math.min(cores, MOST_PARTITIONS), vertexCount / LEAST_VERTICES_PER_PARTITION);
-    return Math.max(DefaultPartitions.on(nodes), useful / nodes * nodes);
+    int even = Math.max(DefaultPartitions.on(nodes), useful / nodes * nodes);
+    if (2 * nodes <= MOST_PARTITIONS) {
+      return even;
+    }
+    long roomBytes = Math.max(1, capacityBytes.getAsLong() / PARTITIONS_PER_CAPACITY);
+    return Math.clamp(Math.ceilDiv(edgeCount * BYTES_PER_EDGE, roomBytes), MOST_PARTITIONS, even);
   }
 
   public Blueprint blueprint(int partitions) {

@@ -11,6 +11,8 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -167,7 +169,7 @@ public final class Loader {
     if (loaded.isEmpty()) {
       MeridianSpace.requireFinalized(cluster, "a first load");
       long[] fingerprint = fingerprint(overview, job);
-      Space space = spaceFor(fingerprint, job, sizes).within(PATIENCE);
+      Space space = spaceFor(fingerprint, job, sizes, overview.edgeCount()).within(PATIENCE);
       var plan = plan(overview, sizes, MeridianSpace.blueprint(space.spec()), space, job);
       new FirstLoad(space, new LoadRight(cluster, space, job.share(), fingerprint))
           .run(plan, job.origins(), job.columns(), progress);
@@ -252,7 +254,7 @@ public final class Loader {
     }
   }
 
-  private Space spaceFor(long[] fingerprint, Job job, CellTree.Sizes sizes) {
+  private Space spaceFor(long[] fingerprint, Job job, CellTree.Sizes sizes, long edgeCount) {
     if (!job.share().isFirst()) {
       return awaitSpace(fingerprint);
     }
@@ -278,17 +280,17 @@ public final class Loader {
       progress.accept("dropping an unfinished load");
       cluster.dropIfUnchanged(unfinished.get());
     }
-    Space space = MeridianSpace.open(cluster, create(job, sizes));
+    Space space = MeridianSpace.open(cluster, create(job, sizes, edgeCount));
     LoadRight.label(cluster, space.within(PATIENCE), fingerprint);
     return space;
   }
 
-  private SpaceInfo create(Job job, CellTree.Sizes sizes) {
+  private SpaceInfo create(Job job, CellTree.Sizes sizes, long edgeCount) {
     var architect = new Architect(job.graph().vertexCount(), sizes);
     int partitions =
         deployment
             .partitions()
-            .orElseGet(() -> architect.partitionsOn(cluster.client().map().join().members()));
+            .orElseGet(() -> architect.partitionsOn(cluster.client().map().join().members(), edgeCount, this::leastCapacityBytes));
     boolean inTiers = job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS);
     Blueprint blueprint =
         given.orElseGet(() -> inTiers ? architect.blueprint(partitions) : Blueprint.WITHOUT_TIERS);
@@ -296,6 +298,12 @@ public final class Loader {
         name,
         ProgramMaker.of(blueprint).getClass(),
         new Deployment(OptionalInt.of(partitions), deployment.traced(), deployment.replicas()));
+  }
+
+  /** It is 0 if no node has reported yet, as under a new leader of the control group. */
+  private long leastCapacityBytes() {
+    var loads = (ControlReply.Loads) cluster.client().control(new ControlRequest.GetLoads()).join();
+    return loads.nodes().stream().mapToLong(it -> it.holdings().capacityBytes()).min().orElse(0);
   }
 
   private static Assembly.Plan plan(

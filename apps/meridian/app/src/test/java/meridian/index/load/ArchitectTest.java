@@ -71,7 +71,24 @@ class ArchitectTest {
   })
   void aLargeGraphGetsAPartitionForEachCore(int vertices, int nodes, int cores, int partitions) {
     var member = new Member(1, new Member.Profile("", "", "", "", cores, 0), 0, true, false);
-    assertThat(architect(vertices).partitionsOn(Collections.nCopies(nodes, member)))
+    assertThat(architect(vertices).partitionsOn(Collections.nCopies(nodes, member), 3L * vertices, () -> 1L << 34))
+        .isEqualTo(partitions);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "50000000, 1000, 500, 256",
+    "50000000, 200, 500, 256",
+    "50000000, 128, 500, 256",
+    "1000000000, 1000, 1000, 481",
+    "2000000000, 1000, 500, 1000",
+    "50000000, 1000, 0, 1000"
+  })
+  void manyNodesGetMorePartitionsOnlyIfFewerWouldNotFit(
+      long edges, int nodes, long megabytes, int partitions) {
+    var member = new Member(1, new Member.Profile("", "", "", "", 1, 0), 0, true, false);
+    var members = Collections.nCopies(nodes, member);
+    assertThat(architect((int) (edges / 3)).partitionsOn(members, edges, () -> megabytes * 1_000_000))
         .isEqualTo(partitions);
   }
 }
