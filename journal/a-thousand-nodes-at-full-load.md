@@ -11,6 +11,7 @@ The space had 256 partitions, not the default of 1,000, and 820 answers were che
 2. What do the mesh and the control group cost then, and what do deaths, joins and drains add to the tails?
 3. The first attempt collapsed in handshakes before its load began. Does the mesh now outlast the deploy?
 4. The second was spoilt by leads that moved to cold nodes. With light leads left where they are, followers that practise and one door, do ten minutes of churn keep the limits?
+5. With repairs that wait for no other move, relayed reports and the loader's own count of partitions, do ten minutes of churn keep them? Are lookups within theirs if services and drivers get the machines that lose least?
 
 ## Four attempts
 

@@ -65,6 +65,9 @@ final class SimNode {
   /** Whether it is a second machine under some member's id, and so not one of the cluster's own. */
   boolean isSpare;
 
+  /** Added to each step of its background work, such as writing a piece of a copy. */
+  long backgroundDelayNanos;
+
   Predicate<Program> cannotLoad = _ -> false;
 
   /** The nodes that its --join leaves out. */
@@ -250,7 +253,8 @@ final class SimNode {
     memory = Account.forHeap(heapBytes);
     crowding = memory.open(Use.TUPLES);
     Dice dice = world.dice().fork();
-    Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
+    Executor background =
+        self.thread(() -> diskSlowdown * weather.syncNanos() + backgroundDelayNanos);
     var found = new Recovery(disk.mount(() -> step(self), this::requireOffLoop));
     OldFolder.judge(found, _ -> true);
     startedWithMap = found.readBlob("map").isPresent();

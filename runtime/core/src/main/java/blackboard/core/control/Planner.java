@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -22,13 +23,16 @@ import java.util.stream.Stream;
  * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it relieves
  * nodes that are short of room, parts two nodes that share too many partitions, evens out the
  * number of replicas on each node, and last the leaders. A group makes one move at a time and a
- * node takes part in only a few, so a large change takes many rounds.
+ * node takes part in only a few, so a large change takes many rounds. Repairs have turns of their
+ * own, so they never wait for other moves.
  *
  * <p>It only edits the map. Each group's own leader carries a move out, so a move outlives any
  * node.
  */
 final class Planner {
   private static final int NOBODY = 0;
+  private static final ToIntFunction<Share> MOVES = share -> share.moves;
+  private static final ToIntFunction<Share> REPAIRS = share -> share.repairs;
 
   /** Says whether one node may take over another's replica of a group now. */
   interface Movable {
@@ -39,6 +43,7 @@ final class Planner {
   private final Room room;
   private final List<Group> homeless = new ArrayList<>();
   private final Loads loads;
+  private final Arrivals arrivals;
   private final IntPredicate isDead;
   private final int movesPerNode;
   private final ClusterMap map;
@@ -47,10 +52,11 @@ final class Planner {
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
 
-  Planner(MapDraft draft, Tuning tuning, IntPredicate isDead, Loads loads) {
+  Planner(MapDraft draft, Tuning tuning, IntPredicate isDead, Loads loads, Arrivals arrivals) {
     this.loads = loads;
+    this.arrivals = arrivals;
     this.isDead = isDead;
-    tally = new Tally(draft, loads);
+    tally = new Tally(draft, loads, arrivals);
     room = new Room(tally, loads);
     movesPerNode = tuning.movesPerNode();
     map = draft.map();
@@ -67,6 +73,9 @@ final class Planner {
   /** Plans repairs, and with {@code balance} also the moves that only even things out. */
   void plan(boolean balance) {
     for (Group group : tally.groups()) {
+      timeIfInherited(group);
+      // First, since a repair that calls back a leaving node would rest on the late newcomer alone.
+      turnLateRepair(group);
       repair(group);
     }
     if (balance) {
@@ -112,7 +121,9 @@ final class Planner {
       turnFromFullNode(group);
       return;
     }
-    boolean mayStart = !placement.settled() || hasTurns(placement);
+    boolean lacksOne = size < wanted || (unwanted != NOBODY && isLost(unwanted));
+    ToIntFunction<Share> turnsTaken = lacksOne ? REPAIRS : MOVES;
+    boolean mayStart = !placement.settled() || hasTurns(placement, turnsTaken);
     if (!mayStart || (unwanted == NOBODY && (size == wanted || !mayGrow))) {
       return;
     }
@@ -130,13 +141,46 @@ final class Planner {
     if (roomy.isEmpty() && outsiders(placement).findAny().isPresent()) {
       homeless.add(group);
     }
-    Optional<Share> newcomer = bestNewcomer(group, unwanted, roomy);
+    Optional<Share> newcomer = bestNewcomer(group, unwanted, roomy, turnsTaken);
     if (newcomer.isPresent() && unwanted != NOBODY) {
       tally.replace(group, unwanted, newcomer.get().id());
     } else if (newcomer.isPresent()) {
       replicas.add(newcomer.get().id());
       tally.move(group, replicas);
     }
+  }
+
+  /** Of a move that an earlier leader began, only the nodes' reports say who has the data. */
+  private void timeIfInherited(Group group) {
+    Placement placement = tally.placement(group);
+    if (!placement.settled() && !placement.forming() && !arrivals.isTimed(group) && !awaitsReports) {
+      List<Integer> origins =
+          placement.holders().stream()
+              .filter(node -> !map.isUp(node) || !tally.lacksCopy(group, tally.share(node)))
+              .toList();
+      arrivals.begin(group, origins, tally.sizeBytes(group));
+    }
+  }
+
+  /** Gives a group that has lost a copy another newcomer, if the one that it has takes too long. */
+  private void turnLateRepair(Group group) {
+    if (!arrivals.isLate(group) || awaitsSizes(group)) {
+      return;
+    }
+    Placement placement = tally.placement(group);
+    List<Integer> origins = arrivals.origins(group).stream().filter(placement::holds).toList();
+    // Without a majority of those, it is not the newcomer that the move waits for.
+    boolean hasMajority = 2 * origins.stream().filter(map::isUp).count() > origins.size();
+    if (placement.settled() || !hasMajority || origins.stream().noneMatch(this::isLost)) {
+      return;
+    }
+    List<Share> roomy = outsiders(placement).filter(share -> room.fits(group, share)).toList();
+    placement.replicas().stream()
+        .filter(node -> !origins.contains(node))
+        .min(Comparator.comparing(node -> !tally.lacksCopy(group, tally.share(node))))
+        .ifPresent(late ->
+            bestNewcomer(group, late, roomy, REPAIRS)
+                .ifPresent(to -> tally.replace(group, late, to.id())));
   }
 
   /** A node's own report leaves out the replicas that are on their way to it. */
@@ -166,7 +210,7 @@ final class Planner {
                     && !room.isFullFor(group, to)
                     && (isRepair || room.staysWritable(group, to)))
             .toList();
-    Optional<Share> instead = bestNewcomer(group, from.id(), roomy);
+    Optional<Share> instead = bestNewcomer(group, from.id(), roomy, MOVES);
     if (instead.isEmpty() && tally.lacksCopy(group, from)) {
       homeless.add(group);
       instead = wayBack(group);
@@ -208,10 +252,10 @@ final class Planner {
     return placement.replicas().stream().filter(test::test).findFirst().orElse(NOBODY);
   }
 
-  private boolean hasTurns(Placement placement) {
+  private boolean hasTurns(Placement placement, ToIntFunction<Share> turnsTaken) {
     return placement.replicas().stream()
         .map(tally::share)
-        .allMatch(share -> !share.member.up() || share.moves < movesPerNode);
+        .allMatch(share -> !share.member.up() || turnsTaken.applyAsInt(share) < movesPerNode);
   }
 
   private Stream<Share> outsiders(Placement placement) {
@@ -219,25 +263,26 @@ final class Planner {
   }
 
   /**
-   * The node that should join a group in place of another: the furthest from the rest, then the
-   * least crowded, then one that does not share too much with them, then the one with fewest
+   * The node that should join a group in place of another: the furthest from the rest, then one
+   * that keeps no move waiting, then the least crowded, then one that does not share too much with them, then the one with fewest
    * replicas, then one that already shares groups with them. Empty if it must wait its turn.
    */
-  private Optional<Share> bestNewcomer(Group group, int replaced, List<Share> candidates) {
+  private Optional<Share> bestNewcomer(Group group, int replaced, List<Share> candidates, ToIntFunction<Share> turnsTaken) {
     Placement placement = tally.placement(group);
     List<Member> others = tally.others(placement, replaced);
     Set<Integer> partners = partners(others);
     return candidates.stream()
         .min(
             Comparator.<Share>comparingInt(share -> ReplicaSpread.overlap(others, share.member))
+                .thenComparing(share -> arrivals.isDistrusted(share.id()))
                 .thenComparingDouble(share -> room.crowding(group, share))
                 .thenComparing(
                     share -> !tally.pairs(group).allows(placement.replicas(), replaced, share.id()))
                 .thenComparingInt(share -> share.partitions.size())
-                .thenComparing(share -> share.moves >= movesPerNode)
+                .thenComparing(share -> turnsTaken.applyAsInt(share) >= movesPerNode)
                 .thenComparing(share -> !partners.contains(share.id()))
                 .thenComparingInt(share -> share.countIn(group.space())))
-        .filter(share -> !placement.settled() || share.moves < movesPerNode);
+        .filter(share -> !placement.settled() || turnsTaken.applyAsInt(share) < movesPerNode);
   }
 
   /** The nodes that share some group with all of these: adding one makes no new set of replicas. */
@@ -274,7 +319,7 @@ final class Planner {
                   ReplicaSpread.overlap(others, to.member) < overlap && room.fitsWell(group, to))
               .toList();
       if (!better.isEmpty()) {
-        bestNewcomer(group, node, better).ifPresent(to -> tally.replace(group, node, to.id()));
+        bestNewcomer(group, node, better, MOVES).ifPresent(to -> tally.replace(group, node, to.id()));
         return;
       }
     }
@@ -283,7 +328,7 @@ final class Planner {
   /** Whether a group is at full strength and may start a move that nothing forces on it. */
   private boolean isFree(Placement placement) {
     return placement.settled()
-        && hasTurns(placement)
+        && hasTurns(placement, MOVES)
         && placement.replicas().stream()
             .allMatch(n -> ReplicaSpread.canTake(tally.share(n).member));
   }

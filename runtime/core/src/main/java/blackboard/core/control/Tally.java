@@ -26,6 +26,9 @@ final class Tally {
     /** The moves that it takes part in, in any role. */
     int moves;
 
+    /** Those of its moves that give a group a copy which it lacks. */
+    int repairs;
+
     /** The measured work of the partitions that it leads. */
     long work;
 
@@ -75,13 +78,15 @@ final class Tally {
 
   private final MapDraft draft;
   private final Loads loads;
+  private final Arrivals arrivals;
   private final Map<Group, Long> sizes;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final List<Share> takers = new ArrayList<>();
   private final Map<Integer, SharedPartitions> pairsBySpace = new HashMap<>();
   private final TreeMap<Group, Placement> placements = new TreeMap<>();
 
-  Tally(MapDraft draft, Loads loads) {
+  Tally(MapDraft draft, Loads loads, Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.draft = draft;
     this.loads = loads;
     sizes = loads.sizes(draft.map());
@@ -109,7 +114,13 @@ final class Tally {
   private void count(Group group, Placement placement, int sign) {
     // A move that cannot go on must not use up its nodes' turns.
     if (!placement.settled() && !placement.forming() && canGoOn(group, placement)) {
-      placement.holders().forEach(node -> share(node).moves += sign);
+      boolean isRepair =
+          placement.leaving().isEmpty()
+              || placement.leaving().stream().anyMatch(node -> !share(node).member.up());
+      for (int node : placement.holders()) {
+        share(node).moves += sign;
+        share(node).repairs += isRepair ? sign : 0;
+      }
     }
     if (group.equals(Group.CONTROL)) {
       return;
@@ -191,7 +202,13 @@ final class Tally {
 
   /** Starts a move to these replicas, or turns the one under way towards them. */
   void move(Group group, List<Integer> replicas) {
-    put(group, LostMoves.move(placement(group), replicas, List.of(), draft.map()));
+    Placement old = placement(group);
+    if (old.settled()) {
+      arrivals.begin(group, old.replicas(), sizeBytes(group));
+    } else {
+      arrivals.turn(group, sizeBytes(group));
+    }
+    put(group, LostMoves.move(old, replicas, List.of(), draft.map()));
   }
 
   /**

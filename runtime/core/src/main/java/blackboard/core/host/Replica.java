@@ -615,7 +615,7 @@ final class Replica implements Environment {
   public void startImage(int node) {
     ImageSender sender = new ImageSender(shared, this, feed, log, node, gaveWay.remove(node));
     senders.put(node, sender);
-    shared.images().add(sender);
+    shared.images().add(sender, raft.current().size() < raft.members().target().size());
   }
 
   @Override

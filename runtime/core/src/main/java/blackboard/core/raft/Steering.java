@@ -86,9 +86,19 @@ final class Steering {
         return;
       }
     }
-    if (all.stream().allMatch(Member::voter)) {
-      all.stream().filter(this::mayLeave).findFirst().ifPresent(all::remove);
+    // A silent voter raises the majority, so once it is replaced it waits for no other learner.
+    List<Member> voters = all.stream().filter(Member::voter).toList();
+    boolean hasLearners = voters.size() < all.size();
+    if (voters.size() > target.size()) {
+      voters.stream()
+          .filter(member -> (!hasLearners || isSilent(member)) && mayLeave(member))
+          .min(Comparator.comparing(member -> !isSilent(member)))
+          .ifPresent(all::remove);
     }
+  }
+
+  private boolean isSilent(Member member) {
+    return !leader.isAnswering(progress(member.node()));
   }
 
   private boolean mayLeave(Member leaver) {
