@@ -78,7 +78,7 @@ class RemovalBesideUnsureTest {
 
   private static boolean votesAlone(SimNode node) {
     return node.status().stream()
-            .flatMap(status -> status.replicas().stream())
-            .anyMatch(replica -> replica.voters().equals(List.of(node.id())));
+        .flatMap(status -> status.replicas().stream())
+        .anyMatch(replica -> replica.voters().equals(List.of(node.id())));
   }
 }

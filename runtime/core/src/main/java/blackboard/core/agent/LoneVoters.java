@@ -69,7 +69,14 @@ final class LoneVoters {
   private boolean listening;
   private boolean asksControl;
 
-  LoneVoters(int self, long cluster, NodeConfig config, Network network, Host host, MapFeed feed, AgentCalls calls) {
+  LoneVoters(
+      int self,
+      long cluster,
+      NodeConfig config,
+      Network network,
+      Host host,
+      MapFeed feed,
+      AgentCalls calls) {
     this.calls = calls;
     this.feed = feed;
     this.self = self;

@@ -153,7 +153,10 @@ final class Planner {
   /** Of a move that an earlier leader began, only the nodes' reports say who has the data. */
   private void timeIfInherited(Group group) {
     Placement placement = tally.placement(group);
-    if (!placement.settled() && !placement.forming() && !arrivals.isTimed(group) && !awaitsReports) {
+    if (!placement.settled()
+        && !placement.forming()
+        && !arrivals.isTimed(group)
+        && !awaitsReports) {
       List<Integer> origins =
           placement.holders().stream()
               .filter(node -> !map.isUp(node) || !tally.lacksCopy(group, tally.share(node)))
@@ -264,10 +267,12 @@ final class Planner {
 
   /**
    * The node that should join a group in place of another: the furthest from the rest, then one
-   * that keeps no move waiting, then the least crowded, then one that does not share too much with them, then the one with fewest
-   * replicas, then one that already shares groups with them. Empty if it must wait its turn.
+   * that keeps no move waiting, then the least crowded, then one that does not share too much with
+   * them, then the one with fewest replicas, then one that already shares groups with them. Empty
+   * if it must wait its turn.
    */
-  private Optional<Share> bestNewcomer(Group group, int replaced, List<Share> candidates, ToIntFunction<Share> turnsTaken) {
+  private Optional<Share> bestNewcomer(
+      Group group, int replaced, List<Share> candidates, ToIntFunction<Share> turnsTaken) {
     Placement placement = tally.placement(group);
     List<Member> others = tally.others(placement, replaced);
     Set<Integer> partners = partners(others);
@@ -319,7 +324,8 @@ final class Planner {
                   ReplicaSpread.overlap(others, to.member) < overlap && room.fitsWell(group, to))
               .toList();
       if (!better.isEmpty()) {
-        bestNewcomer(group, node, better, MOVES).ifPresent(to -> tally.replace(group, node, to.id()));
+        bestNewcomer(group, node, better, MOVES)
+            .ifPresent(to -> tally.replace(group, node, to.id()));
         return;
       }
     }

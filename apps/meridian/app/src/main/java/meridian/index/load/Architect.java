@@ -70,7 +70,8 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
 
   /**
    * One thread repairs a partition's cells, so a large graph gets a partition for each core. But a
-   * run waits for its slowest leader, so a great many nodes get one each only if fewer would not fit.
+   * run waits for its slowest leader, so a great many nodes get one each only if fewer would not
+   * fit.
    *
    * @param capacityBytes gives that of the smallest node
    */

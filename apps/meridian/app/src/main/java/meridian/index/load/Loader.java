@@ -7,12 +7,12 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.access.Need;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.time.Duration;
-import blackboard.wire.control.ControlReply;
-import blackboard.wire.control.ControlRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -290,7 +290,9 @@ public final class Loader {
     int partitions =
         deployment
             .partitions()
-            .orElseGet(() -> architect.partitionsOn(cluster.client().map().join().members(), edgeCount, this::leastCapacityBytes));
+            .orElseGet(() ->
+                architect.partitionsOn(
+                    cluster.client().map().join().members(), edgeCount, this::leastCapacityBytes));
     boolean inTiers = job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS);
     Blueprint blueprint =
         given.orElseGet(() -> inTiers ? architect.blueprint(partitions) : Blueprint.WITHOUT_TIERS);

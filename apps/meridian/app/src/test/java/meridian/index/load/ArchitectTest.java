@@ -71,7 +71,9 @@ class ArchitectTest {
   })
   void aLargeGraphGetsAPartitionForEachCore(int vertices, int nodes, int cores, int partitions) {
     var member = new Member(1, new Member.Profile("", "", "", "", cores, 0), 0, true, false);
-    assertThat(architect(vertices).partitionsOn(Collections.nCopies(nodes, member), 3L * vertices, () -> 1L << 34))
+    assertThat(
+            architect(vertices)
+                .partitionsOn(Collections.nCopies(nodes, member), 3L * vertices, () -> 1L << 34))
         .isEqualTo(partitions);
   }
 
@@ -88,7 +90,8 @@ class ArchitectTest {
       long edges, int nodes, long megabytes, int partitions) {
     var member = new Member(1, new Member.Profile("", "", "", "", 1, 0), 0, true, false);
     var members = Collections.nCopies(nodes, member);
-    assertThat(architect((int) (edges / 3)).partitionsOn(members, edges, () -> megabytes * 1_000_000))
+    assertThat(
+            architect((int) (edges / 3)).partitionsOn(members, edges, () -> megabytes * 1_000_000))
         .isEqualTo(partitions);
   }
 }
