@@ -730,7 +730,6 @@ components:
                 description: For each row, the first run that includes it; null if it is rejected.
                 type: array
                 items: { $ref: "#/components/schemas/WholeOrNull" }
-              profile_runs: { $ref: "#/components/schemas/ProfileRuns" }
               rejected:
                 type: array
                 items:
@@ -779,7 +778,6 @@ components:
             required: [run]
             properties:
               run: { $ref: "#/components/schemas/Whole" }
-              profile_runs: { $ref: "#/components/schemas/ProfileRuns" }
               warnings: { type: array, items: { type: string } }
     Error:
       description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 409 the map must be released again or the idempotency key was used before a loss, 413 too large, 429 busy, 503 unavailable.
@@ -794,10 +792,6 @@ components:
               cause: { enum: [no_room, late], description: "`no_room` on a 413 that smaller requests would get too; `late` on a 503 for an old `sent_at`, which has changed nothing" }
               late_ms: { type: string, description: "With `late`, the request's age" }
   schemas:
-    ProfileRuns:
-      description: For each profile that shares the car's traffic, its first run that includes the whole request.
-      type: object
-      additionalProperties: { $ref: "#/components/schemas/Whole" }
     Leg:
       type: object
       required: [mode, trip, from_stop, to_stop, from, to, departure, arrival]

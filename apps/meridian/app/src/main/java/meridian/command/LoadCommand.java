@@ -172,6 +172,9 @@ public final class LoadCommand implements Runnable {
         if (!isCar && share.isFirst()) {
           list.begin(ProfileOptions.entry(one));
         }
+        if (isCar && replace && share.isFirst()) {
+          list.settleSideRoads();
+        }
         boolean hasOrigins = named.isEmpty() ? isCar : named.contains(one);
         long edges = load(one, loaders.get(i), hasOrigins, connected, progress);
         String whose = all.size() == 1 && isCar ? "" : " for " + one.profile().name();
@@ -180,6 +183,7 @@ public final class LoadCommand implements Runnable {
           continue;
         }
         if (isCar) {
+          list.settleSideRoads();
           list.noteCar(ProfileOptions.entry(one));
         } else {
           list.finish(ProfileOptions.entry(one), edges);

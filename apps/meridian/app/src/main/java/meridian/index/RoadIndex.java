@@ -60,6 +60,7 @@ import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Define;
+import meridian.rules.FeedCopy;
 import meridian.rules.FeedTime;
 import meridian.rules.IdPage;
 import meridian.rules.Incident;
@@ -69,6 +70,8 @@ import meridian.rules.Places;
 import meridian.rules.ProfileRow;
 import meridian.rules.Releases;
 import meridian.rules.Shape;
+import meridian.rules.SideMove;
+import meridian.rules.SideRoad;
 import meridian.rules.Standing;
 import meridian.rules.Streets;
 import meridian.rules.Times;
@@ -108,7 +111,10 @@ public final class RoadIndex {
           WayPage.class,
           Outpost.class,
           BuildStart.class,
-          ProfileRow.class);
+          ProfileRow.class,
+          SideRoad.class,
+          SideMove.SideState.class,
+          FeedCopy.Copied.class);
 
   private final Tables tables;
   private final Catalog catalog;
@@ -735,7 +741,8 @@ public final class RoadIndex {
   }
 
   /** A change that has failed, or was lost, would make answers wrong without a sign. */
-  private void refuseIfDamaged() {
+  /** Throws if tasks have failed or data has been lost. */
+  public void refuseIfDamaged() {
     refuseIfDamaged(tables.parkedCount());
     if (tables.mayHaveLostData()) {
       throw new BlackboardException.Refused(

@@ -71,12 +71,16 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         });
   }
 
+  CompletableFuture<Boolean> wasSaved(Space space) {
+    return isRepeat ? isReached(space) : completedFuture(false);
+  }
+
   /** Saves a request's rows with its place. A repeat's rows are only judged, for its reply. */
   CompletableFuture<Writer.Outcome> write(
       Space space,
       Writer.Saver saver,
       Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer) {
-    return (isRepeat ? isReached(space) : completedFuture(false))
+    return wasSaved(space)
         .thenCompose(reached -> {
           if (reached) return writer.apply((_, tuples) -> saveNothing(space, tuples));
           return MeridianSpace.has(space, Consignment.class)

@@ -13,18 +13,20 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
-import meridian.index.RoadIndex;
+import meridian.index.profile.MapRoads;
 import meridian.index.traffic.TrafficBatch;
-import meridian.index.traffic.TrafficRows;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
@@ -61,8 +63,7 @@ final class Incidents {
         call,
         to ->
             save(call, to, beginning(call, name, _ -> false))
-                .exceptionallyCompose(failure -> putElsewhere(call, name, to, failure)),
-        beginning(call, name, _ -> true));
+                .exceptionallyCompose(failure -> putElsewhere(call, name, to, failure)));
   }
 
   private Writer.Translator beginning(HttpCall call, String name, IntPredicate excused) {
@@ -91,14 +92,11 @@ final class Incidents {
                     : save(
                         call,
                         to,
-                        beginning(
-                            call,
-                            name,
-                            i -> known.stream().anyMatch(it -> it[i] != TrafficRows.UNKNOWN))),
+                        beginning(call, name, i -> known.stream().anyMatch(it -> it.get(i)))),
             call.executor());
   }
 
-  private static CompletableFuture<int[]> edgesOf(Profiles.Member member, HttpCall call) {
+  private static CompletableFuture<BitSet> edgesOf(Profiles.Member member, HttpCall call) {
     return member
         .link()
         .mirror()
@@ -108,10 +106,15 @@ final class Incidents {
                 .link()
                 .prepareWrites(
                     call,
-                    view ->
-                        RoadIndex.of(view)
-                            .rows(_ -> true)
-                            .states(IncidentRequest.of(call.body()).ends())));
+                    view -> {
+                      long[] ends = IncidentRequest.of(call.body()).ends();
+                      MapRoads roads = MapRoads.served(view);
+                      var known = new BitSet();
+                      for (int i = 0; i < ends.length; i += 2) {
+                        known.set(i / 2, roads.has(ends[i], ends[i + 1]));
+                      }
+                      return known;
+                    }));
   }
 
   /** Ending an unknown incident succeeds, since it may just have ended by itself. */
@@ -120,31 +123,13 @@ final class Incidents {
     Writer.Translator ending =
         (index, wanted) ->
             TrafficBatch.ofTuples(1, wanted, _ -> IncidentReport.ending(index.catalog().map(), id));
-    return change(call, to -> save(call, to, ending), ending);
+    return change(call, to -> save(call, to, ending));
   }
 
-  /**
-   * @param first saves the change for the profile that the request names
-   * @param onward for those that share its traffic, if that is the car
-   */
   private CompletableFuture<Response> change(
-      HttpCall call,
-      Function<SpaceLink, CompletableFuture<Writer.Outcome>> first,
-      Writer.Translator onward) {
-    Function<Writer.Outcome, CompletableFuture<SharedWrite>> passOn =
-        cars -> SharedWrite.after(cars, call, link.profiles, it -> save(call, it.link(), onward));
+      HttpCall call, Function<SpaceLink, CompletableFuture<Writer.Outcome>> save) {
     return link.profiles.on(
-        call,
-        to ->
-            link.admitChange(
-                call,
-                () ->
-                    link.profiles.isCar(to)
-                        ? first.apply(to).thenCompose(passOn).thenApply(Origins::receipt)
-                        : first
-                            .apply(to)
-                            .thenApply(SharedWrite::alone)
-                            .thenApply(Origins::receipt)));
+        call, to -> link.admitChange(call, () -> save.apply(to).thenApply(Origins::receipt)));
   }
 
   private static CompletableFuture<Writer.Outcome> save(
@@ -171,7 +156,7 @@ final class Incidents {
   }
 
   /** It is below the largest long, so that a range of rows can have them all. */
-  static long idOf(String name) {
+  private static long idOf(String name) {
     return ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(StandardCharsets.UTF_8))).getLong()
         >>> 2;
   }
@@ -180,14 +165,27 @@ final class Incidents {
     return ttlSeconds.isPresent() ? link.clock.epochMillis() + 1000 * ttlSeconds.getAsLong() : 0;
   }
 
+  /** The reader gets the profile's view, and one of the space that lists its feed's incidents. */
+  private CompletableFuture<Response> read(
+      HttpCall call, BiFunction<MirrorView, MirrorView, Response> reader) {
+    return link.profiles.on(
+        call,
+        own ->
+            own.longJob(
+                call,
+                view ->
+                    reader.apply(
+                        view, own.isFollower() ? link.mirror().latest().waitingLike(view) : view)));
+  }
+
   private CompletableFuture<Response> show(HttpCall call) {
     String name = name(call);
-    return link.profiles.longJob(
+    return read(
         call,
-        view -> {
+        (view, shared) -> {
           Incident incident = view.get(Incident.class, Catalog.KEY, idOf(call, name));
           if (incident == null) {
-            incident = view.get(Incident.class, Catalog.KEY, idOf(name));
+            incident = shared.get(Incident.class, Catalog.KEY, idOf(name));
           }
           if (incident == null) {
             throw new HttpError(
@@ -201,15 +199,23 @@ final class Incidents {
 
   private CompletableFuture<Response> list(HttpCall call) {
     long start = call.number("start", 0, Long.MAX_VALUE).orElse(0);
-    return link.profiles.longJob(call, view -> page(view, start, Profiles.parameterOf(call)));
+    return read(call, (view, shared) -> page(view, shared, start, Profiles.parameterOf(call)));
   }
 
-  private static Response page(MirrorView view, long start, String profile) {
+  private static Response page(MirrorView view, MirrorView shared, long start, String profile) {
     List<Map<String, Object>> listed = new ArrayList<>();
     Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", view.version()));
     reply.put("incidents", listed);
     int weight = 0;
-    for (Incident incident : view.at(Incident.class, Catalog.KEY).range(start, Long.MAX_VALUE)) {
+    Map<Long, Incident> all = new TreeMap<>();
+    for (MirrorView one : List.of(view, shared)) {
+      int reached = 0;
+      for (Incident incident : one.at(Incident.class, Catalog.KEY).range(start, Long.MAX_VALUE)) {
+        all.put(incident.id(), incident);
+        if (reached++ > PAGE_WEIGHT / INCIDENT_WEIGHT) break;
+      }
+    }
+    for (Incident incident : all.values()) {
       if (weight >= PAGE_WEIGHT) {
         reply.put(
             "next",

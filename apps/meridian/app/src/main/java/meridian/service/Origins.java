@@ -129,7 +129,6 @@ final class Origins implements AutoCloseable {
                 .fresh(FRESH_WAIT)
                 .thenCompose(_ -> giveWay(mirror, MOST_PAUSES))
                 .thenCompose(_ -> link.write(call, true, translator, AsyncSpace::write))
-                .thenApply(SharedWrite::alone)
                 .thenApply(Origins::receipt));
   }
 
@@ -146,15 +145,11 @@ final class Origins implements AutoCloseable {
   }
 
   /** The reply to a change that has one run. */
-  static Response receipt(SharedWrite saved) {
-    Writer.Outcome outcome = saved.outcome();
+  static Response receipt(Writer.Outcome outcome) {
     Map<String, Object> reply = new LinkedHashMap<>();
     reply.put("run", Arrays.stream(outcome.runs()).max().orElseThrow());
     if (!outcome.warnings().isEmpty()) {
       reply.put("warnings", outcome.warnings().stream().map(TrafficBatch.Remark::reason).toList());
-    }
-    if (!saved.profileRuns().isEmpty()) {
-      reply.put(SharedWrite.RUNS_FIELD, saved.profileRuns());
     }
     return Response.json(reply);
   }

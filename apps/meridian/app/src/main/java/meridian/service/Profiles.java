@@ -4,12 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.Blackboard;
 import blackboard.client.MirrorView;
+import blackboard.client.Space;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,12 +19,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.graph.Numbers;
 import meridian.index.MeridianSpace;
+import meridian.index.profile.SideMover;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
+import meridian.rules.SideMove;
+import meridian.rules.SideRoad;
 
 /**
  * The service's hold on the profiles beside the car. Each has a space and a {@link SpaceLink} of
@@ -60,7 +63,8 @@ final class Profiles implements AutoCloseable {
   /** By name, the rows that were listed when their spaces were found to have been dropped. */
   private final Map<String, ProfileRow> dropped = new ConcurrentHashMap<>();
 
-  private final Map<ProfileRow, Thread> concords = new HashMap<>();
+  private CompletableFuture<?> moving = completedFuture(true);
+  private volatile boolean mayHaveSideRoads = true;
   private CompletableFuture<?> watching = completedFuture(true);
   private boolean closed;
 
@@ -183,7 +187,9 @@ final class Profiles implements AutoCloseable {
 
   private SpaceLink link(ProfileRow row) {
     SpaceLink known = links.get(row.name());
-    return known != null ? known : newLink(row);
+    SpaceLink link = known != null ? known : newLink(row);
+    if (row.isFed() != link.isFollower()) link.follow(car, row);
+    return link;
   }
 
   private synchronized SpaceLink newLink(ProfileRow row) {
@@ -198,19 +204,15 @@ final class Profiles implements AutoCloseable {
   }
 
   /**
-   * Those that must be sent a write which the car has saved for this run. A repeat gets its first
-   * attempt's run, so one that a loader has copied is not sent on top of later ones.
+   * Those whose roads count for a request that the car has saved for this run. A repeat gets its
+   * first attempt's run, so rows that were rejected then do not land on top of later ones.
    */
   CompletableFuture<List<Member>> fedAt(long run) {
     return car.mirror()
         .atLeast(run - ProfileRow.NOTICE_RUNS, Writer.PATIENCE)
         .thenCompose(view -> view.compute(Profiles::listed))
         .thenCompose(rows ->
-            allOpened(
-                rows.stream()
-                    .filter(it -> it.isFed() && !wasCopied(run, it))
-                    .sorted(Comparator.comparingLong(ProfileRow::fedAfter))
-                    .toList()));
+            allOpened(rows.stream().filter(it -> it.isFed() && !cameAfter(run, it)).toList()));
   }
 
   /** Those that share the car's traffic, as far as is known here. */
@@ -221,9 +223,8 @@ final class Profiles implements AutoCloseable {
         .thenCompose(rows -> allOpened(rows.stream().filter(ProfileRow::isFed).toList()));
   }
 
-  private boolean wasCopied(long run, ProfileRow row) {
-    return run <= row.fedAfter()
-        && row.fedIn().equals(MeridianSpace.lastingName(cluster, car.space().spec()));
+  private boolean cameAfter(long run, ProfileRow row) {
+    return run <= row.fedAfter() && row.fedIn().equals(car.opened().name());
   }
 
   private CompletableFuture<List<Member>> allOpened(List<ProfileRow> rows) {
@@ -262,28 +263,30 @@ final class Profiles implements AutoCloseable {
         cars + rows.stream().filter(this::mayHaveSpace).mapToLong(ProfileRow::edgeCount).sum();
     car.useShareOfCache((double) cars / edgeCount);
     rows.forEach(row -> link(row).useShareOfCache((double) row.edgeCount() / edgeCount));
-    keepConcords(rows.stream().filter(it -> it.served() && it.isFed()).toList());
+    List<ProfileRow> fed = rows.stream().filter(ProfileRow::isFed).toList();
+    boolean hasState = view.get(SideMove.SideState.class, SideRoad.KEY) != null;
+    mayHaveSideRoads = hasState || !fed.isEmpty();
+    if (hasState ? !SideMover.hasTaken(view) : !fed.isEmpty()) moveSideRoads(fed);
     return true;
   }
 
-  /** It takes caches that have been filled with the whole of both maps. */
-  private synchronized void keepConcords(List<ProfileRow> rows) {
-    List<ProfileRow> wanted =
-        closed || car.regions() != null || !car.isWarm()
-            ? List.of()
-            : rows.stream().filter(row -> link(row).isWarm()).toList();
-    concords.forEach((row, thread) -> {
-      if (!wanted.contains(row)) thread.interrupt();
-    });
-    concords.keySet().retainAll(wanted);
-    for (ProfileRow row : wanted) {
-      concords.computeIfAbsent(
-          row,
-          _ ->
-              Thread.ofPlatform()
-                  .daemon()
-                  .name("concord")
-                  .start(new Concord(car, new Member(row, link(row)))::keep));
+  /** False once the car's space is known never to have shared its traffic. */
+  boolean mayHaveSideRoads() {
+    return mayHaveSideRoads;
+  }
+
+  /**
+   * Writers wait for this after a release, whose loader may have died. A failure is tried again.
+   */
+  private synchronized void moveSideRoads(List<ProfileRow> fed) {
+    if (moving.isDone() && !closed) {
+      Space space = car.space();
+      Supplier<List<Space>> others =
+          () -> allOpened(fed).join().stream().map(it -> it.link().space()).toList();
+      moving =
+          CompletableFuture.runAsync(
+              () -> SideMover.settle(space, others, part -> space.write(part)),
+              Thread::startVirtualThread);
     }
   }
 
@@ -337,7 +340,6 @@ final class Profiles implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    keepConcords(List.of());
     links.values().forEach(SpaceLink::leave);
   }
 }

@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
 import meridian.index.DataLoss;
@@ -34,8 +35,11 @@ import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
+import meridian.index.profile.FeedCopier;
+import meridian.index.profile.SideMover;
 import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
+import meridian.rules.ProfileRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +59,13 @@ final class SpaceLink implements AutoCloseable {
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  /** All that belongs to one space. A write keeps to the one whose names it has used. */
+  /**
+   * All that belongs to one space. A write keeps to the one whose names it has used.
+   *
+   * @param name tells it from any other space of its name
+   */
   record Open(
+      String name,
       Space space,
       Mirror mirror,
       Backlog backlog,
@@ -105,6 +114,10 @@ final class SpaceLink implements AutoCloseable {
   private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
   private volatile @Nullable NextMap nextMap;
+
+  /** Null unless it is a profile that shares the car's traffic. */
+  private volatile @Nullable Follower feed;
+
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean hasNoSpace;
   private volatile boolean isFilled;
@@ -173,6 +186,21 @@ final class SpaceLink implements AutoCloseable {
     link.cacheShare = share;
     link.follower.start();
     return link;
+  }
+
+  /** Says whether this profile shares the car's traffic. */
+  synchronized void follow(SpaceLink car, ProfileRow row) {
+    Follower old = feed;
+    if (old == null && row.isFed() && row.served() && !closed) {
+      feed = new Follower(row.name(), car, this);
+    } else if (old != null && !row.isFed()) {
+      feed = null;
+      old.close();
+    }
+  }
+
+  boolean isFollower() {
+    return feed != null;
   }
 
   /** The caches of all profiles together keep within the service's bound. */
@@ -277,6 +305,7 @@ final class SpaceLink implements AutoCloseable {
         lossCountAtOpening = lossCount(mirror);
         open =
             new Open(
+                MeridianSpace.lastingName(cluster, space.spec()),
                 space,
                 mirror,
                 new Backlog(System::nanoTime, options.maxLag()),
@@ -448,7 +477,7 @@ final class SpaceLink implements AutoCloseable {
                 : now.space().async().write(rows).thenApply(_ -> true));
   }
 
-  private Open opened() {
+  Open opened() {
     Open now = open;
     if (now == null) {
       throw new HttpError(503, "not_loaded", trouble);
@@ -494,6 +523,16 @@ final class SpaceLink implements AutoCloseable {
   /** Saves a request's rows. A {@code large} one is translated as a long job. */
   CompletableFuture<Writer.Outcome> write(
       HttpCall call, boolean large, Writer.Translator translator, Writer.Saver saver) {
+    return write(call, "", large, translator, saver);
+  }
+
+  /** The same for a further write of one request, which needs an idempotency key of its own. */
+  CompletableFuture<Writer.Outcome> write(
+      HttpCall call,
+      String keySuffix,
+      boolean large,
+      Writer.Translator translator,
+      Writer.Saver saver) {
     Writer.Runner runner =
         new Writer.Runner() {
           @Override
@@ -507,7 +546,8 @@ final class SpaceLink implements AutoCloseable {
                 space.checking(call::requireTimely).until(call::isGivenUp, call::isInDoubt),
                 tuples);
     Open now = opened();
-    var writer = new Writer(now, call.idempotencyKey(), translator, runner, timely);
+    Optional<String> key = call.idempotencyKey().map(it -> it.concat(keySuffix));
+    var writer = new Writer(now, key, translator, runner, timely);
     Supplier<CompletableFuture<Writer.Outcome>> write =
         () -> admission.weighing(call, writer::write);
     return large
@@ -562,9 +602,54 @@ final class SpaceLink implements AutoCloseable {
     if (wanted.takesAnyRun()) {
       return CompletableFuture.completedFuture(latest().within(forEachFetch));
     }
-    CompletableFuture<MirrorView> own = wanted.awaited(call, mirror);
+    CompletableFuture<MirrorView> own =
+        withSharedTraffic(call, wanted, wanted.awaited(call, mirror));
     return (regions == null ? own : call.whileConnected(own.thenCompose(regions::atLeast)))
         .thenApply(view -> view.within(forEachFetch));
+  }
+
+  /** Acknowledged rows reach a profile after the car, and the car's new roads after a release. */
+  private CompletableFuture<MirrorView> withSharedTraffic(
+      HttpCall call, Freshness wanted, CompletableFuture<MirrorView> least) {
+    Follower copies = feed;
+    if (wanted.stale() || (copies == null && !mayMoveTraffic())) {
+      return least;
+    }
+    long endNanos = System.nanoTime() + wanted.patience().toNanos();
+    return call.whileConnected(
+        copies != null
+            ? copies.fresh(least, wanted.patience())
+            : least.thenCompose(view -> once(view, SideMover::hasGiven, endNanos)));
+  }
+
+  private boolean mayMoveTraffic() {
+    return profiles.mayHaveSideRoads() && isCar();
+  }
+
+  /** The first view to pass a test, from this one on. */
+  CompletableFuture<MirrorView> once(MirrorView view, Predicate<MirrorView> test, long endNanos) {
+    return view.compute(test::test)
+        .thenCompose(passes -> {
+          if (passes) return CompletableFuture.completedFuture(view);
+          Duration left = Duration.ofNanos(endNanos - System.nanoTime());
+          if (left.isNegative()) {
+            throw HttpError.unavailable("the traffic has not been copied in time; retry soon");
+          }
+          return mirror()
+              .atLeast(view.version() + 1, left)
+              .thenCompose(later -> once(later, test, endNanos));
+        });
+  }
+
+  /** The latest view, unless it is of a new map that lacks some traffic which the other has. */
+  private MirrorView latestFor(MirrorView due) {
+    MirrorView latest = latest().within(due.patience());
+    if (feed == null && !mayMoveTraffic()) {
+      return latest;
+    }
+    CompletableFuture<Boolean> isComplete =
+        latest.compute(isCar() ? SideMover::hasGiven : FeedCopier::isComplete);
+    return isComplete.state() == Future.State.SUCCESS && isComplete.resultNow() ? latest : due;
   }
 
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */
@@ -592,10 +677,8 @@ final class SpaceLink implements AutoCloseable {
     return atItsRun(
         call,
         due -> {
-          Duration patience = due.patience();
           return call.reserve(bytes, LongJobs.PATIENCE)
-              .thenComposeAsync(
-                  _ -> searchers.runAside(latest().within(patience), lookup), VIRTUAL_THREADS);
+              .thenComposeAsync(_ -> searchers.runAside(latestFor(due), lookup), VIRTUAL_THREADS);
         });
   }
 
@@ -609,7 +692,7 @@ final class SpaceLink implements AutoCloseable {
               ? start.apply(view.join())
               : view.thenComposeAsync(
                   // Its turn may be long in coming, and only the latest view keeps all its rows.
-                  due -> admission.inTurn(call, () -> start.apply(latest().within(due.patience()))),
+                  due -> admission.inTurn(call, () -> start.apply(latestFor(due))),
                   call.executor());
         });
   }
@@ -635,7 +718,10 @@ final class SpaceLink implements AutoCloseable {
 
   /** Lets go of the space, but not of what it shares with other links. */
   void leave() {
-    closed = true;
+    synchronized (this) {
+      closed = true;
+      Optional.ofNullable(feed).ifPresent(Follower::close);
+    }
     follower.interrupt();
     rulesUpgrade.close();
     forget();

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import meridian.graph.Timestamps;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
@@ -49,7 +50,7 @@ final class Traffic {
   final LongAdder savedRows = new LongAdder();
 
   /** Where a request's rows go. */
-  private record Target(SpaceLink link, double topSpeed, boolean mayAdd) {}
+  private record Target(SpaceLink link, double topSpeed) {}
 
   Traffic(SpaceLink link) {
     this(link, AsyncSpace::write);
@@ -65,10 +66,9 @@ final class Traffic {
   }
 
   private CompletableFuture<Writer.Outcome> saveWeights(HttpCall call, Target target) {
-    boolean add = call.flag("add") && target.mayAdd;
-    Writer.Translator whole =
-        translator(
-            call, target, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
+    boolean add = call.flag("add");
+    Reader reader = (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add);
+    Writer.Translator whole = translator(call, target, reader);
     return write(
         call,
         target,
@@ -86,7 +86,8 @@ final class Traffic {
                 : index.rows(wanted).draft(weights(new ByteArrayInputStream(call.body()), _ -> {}));
           }
         },
-        saver);
+        saver,
+        sideWrite(call, reader, false, add));
   }
 
   private static List<TrafficRow> weights(InputStream body, Consumer<String> warnings) {
@@ -100,7 +101,12 @@ final class Traffic {
         call,
         target -> {
           var speeds = new Speeds(call, target.link);
-          return write(call, target, translator(call, target, speeds), speeds)
+          return write(
+                  call,
+                  target,
+                  translator(call, target, speeds),
+                  speeds,
+                  sideWrite(call, speeds, true, speeds.byWay))
               .thenApply(speeds::noteSaved);
         });
   }
@@ -195,31 +201,32 @@ final class Traffic {
     };
   }
 
+  private SideWrite sideWrite(
+      HttpCall call, Reader reader, boolean areSpeeds, boolean mayHideRoads) {
+    return new SideWrite(
+        link,
+        call,
+        (index, rows) -> reader.read(new ByteArrayInputStream(call.body()), _ -> {}, index, rows),
+        areSpeeds,
+        mayHideRoads);
+  }
+
   static boolean isLarge(HttpCall call) {
     return call.body().length >= LARGE_BODY_BYTES;
   }
 
-  /** An edge that is added for the car may not bear a truck, so the others get none. */
   private CompletableFuture<Response> post(
       HttpCall call, Function<Target, CompletableFuture<Writer.Outcome>> save) {
     String profile = call.query(Profiles.PARAMETER).orElse(Profile.CAR);
     if (!Profiles.isCar(profile)) {
       return link.profiles.named(call, profile, member -> postTo(member, call, save));
     }
-    Function<Profiles.Member, CompletableFuture<Writer.Outcome>> passOn =
-        member -> save.apply(new Target(member.link(), member.row().topSpeed(), false));
     return link.admitChange(
         call,
         () ->
-            save.apply(new Target(link, 0, true))
+            save.apply(new Target(link, 0))
                 // All writes pass the client's one thread, which so has no time for their replies.
-                .thenComposeAsync(
-                    outcome -> SharedWrite.after(outcome, call, link.profiles, passOn),
-                    call.executor())
-                .thenCompose(saved ->
-                    call.isOnItsThread()
-                        ? receipt(saved).now()
-                        : CompletableFuture.supplyAsync(() -> receipt(saved), call.executor())));
+                .thenApplyAsync(this::receipt, call.executor()));
   }
 
   private CompletableFuture<Response> postTo(
@@ -234,23 +241,30 @@ final class Traffic {
     return link.admitChange(
         call,
         () ->
-            save.apply(new Target(member.link(), member.row().topSpeed(), true))
-                .thenApplyAsync(outcome -> receipt(SharedWrite.alone(outcome)), call.executor()));
+            save.apply(new Target(member.link(), member.row().topSpeed()))
+                .thenApplyAsync(this::receipt, call.executor()));
   }
 
-  /** A topic's reader knows only the car's space, but each space keeps its own place. */
   private CompletableFuture<Writer.Outcome> write(
-      HttpCall call, Target target, Writer.Translator translator, Writer.Saver unbound) {
+      HttpCall call,
+      Target target,
+      Writer.Translator translator,
+      Writer.Saver unbound,
+      SideWrite side) {
     Writer.Saver how = SentAt.bound(call, unbound);
     Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer =
         it -> target.link.write(call, isLarge(call), translator, it);
-    return FeedPlace.of(call, link)
-        .map(place -> place.write(target.link.space(), how, writer))
-        .orElseGet(() -> writer.apply(how));
+    FeedPlace place = FeedPlace.of(call, link).orElse(null);
+    boolean isShared = link.profiles.isCar(target.link);
+    if (place == null) {
+      return isShared ? writer.apply(how).thenCompose(side::after) : writer.apply(how);
+    }
+    Supplier<CompletableFuture<Writer.Outcome>> placed =
+        () -> place.write(target.link.space(), how, writer);
+    return isShared ? side.around(place, placed) : placed.get();
   }
 
-  private Response receipt(SharedWrite saved) {
-    Writer.Outcome outcome = saved.outcome();
+  private Response receipt(Writer.Outcome outcome) {
     long[] runs = outcome.runs();
     savedRows.add(runs.length - outcome.rejections().size());
     JsonBytes json = new JsonBytes(8 * runs.length + 32).raw("{\"runs\":[");
@@ -264,10 +278,6 @@ final class Traffic {
     append(json.raw("],\"rejected\":"), outcome.rejections());
     if (!outcome.warnings().isEmpty()) {
       append(json.raw(",\"warnings\":"), outcome.warnings());
-    }
-    if (!saved.profileRuns().isEmpty()) {
-      byte[] encoded = JsonMapper.shared().writeValueAsBytes(saved.profileRuns());
-      json.raw(",\"" + SharedWrite.RUNS_FIELD + "\":").raw(encoded, encoded.length);
     }
     return Response.encodedJson(json.raw('}').take());
   }

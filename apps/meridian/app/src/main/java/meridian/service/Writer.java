@@ -28,6 +28,7 @@ import meridian.index.MissingRowException;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
+import meridian.index.profile.SideMover;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
@@ -49,6 +50,8 @@ final class Writer {
   /** How often a request waits for others' runs to learn whether there is room for it. */
   private static final int MOST_WAITS = 3;
 
+  private static final int MOST_RUNS_FOR_A_MOVE = 1000;
+
   /** Drafts are not held to the size of a cell, so they stop once traffic has added this many. */
   private static final int MOST_EDGES_FOR_DRAFTS = 50_000;
 
@@ -62,6 +65,11 @@ final class Writer {
      */
     default @Nullable TrafficBatch draft(RoadIndex index, IntPredicate wanted) {
       return null;
+    }
+
+    /** False for a moment after a release, while traffic that it would overtake is being moved. */
+    default boolean mayWrite(MirrorView view) {
+      return SideMover.hasGiven(view);
     }
   }
 
@@ -80,13 +88,15 @@ final class Writer {
    *
    * @param runs for each, the first run that includes it, or -1 if it was rejected
    * @param run the first that includes all of them
+   * @param map the last that has judged them
    */
-  record Outcome(long[] runs, List<Remark> rejections, List<Remark> warnings, long run) {}
+  record Outcome(long[] runs, List<Remark> rejections, List<Remark> warnings, long run, long map) {}
 
   /**
    * The rows as tuples for one map.
    *
-   * @param batch null if a retired map would have refused the request, or has lost rows
+   * @param batch null if a retired map would have refused the request or has lost rows, or if the
+   *     served one may not be written yet
    * @param hasLostRows whether a retired map lacks rows that the request needs
    * @param draftOf the view in which to judge the rows, if the batch is only a draft
    * @param safeUntil the run up to which the tuples count for certain
@@ -117,6 +127,7 @@ final class Writer {
   private final Set<Remark> warnings = new LinkedHashSet<>();
   private LongConsumer weigh = _ -> {};
   private int waits;
+  private int movesAwaited;
   private volatile GrowthTurns.@Nullable Turn turn;
 
   Writer(
@@ -191,6 +202,9 @@ final class Writer {
     RoadIndex index = RoadIndex.of(view);
     long safeUntil = releases.safeUntil(view.version());
     long map = index.catalog().map();
+    if (!translator.mayWrite(view)) {
+      return new Attempt(map, true, null, false, null, safeUntil, IndexGrowth.NONE, view.version());
+    }
     boolean hasLostData = DataLoss.affects(view);
     TrafficBatch draft = hasLostData ? null : translator.draft(index, this::isLeft);
     if (draft != null
@@ -279,6 +293,9 @@ final class Writer {
 
   private CompletableFuture<Outcome> send(Attempt attempt, long after) {
     TrafficBatch batch = attempt.batch();
+    if (batch == null && attempt.served()) {
+      return writeInLaterRun(attempt.run(), after);
+    }
     if (batch == null) {
       return attempt.hasLostRows()
           ? requireUnusedKey(attempt).thenCompose(_ -> writeAfter(attempt.map()))
@@ -297,6 +314,15 @@ final class Writer {
               ? writeAfresh(after)
               : send(attempt, batch, verdict);
         });
+  }
+
+  private CompletableFuture<Outcome> writeInLaterRun(long run, long after) {
+    if (movesAwaited++ == MOST_RUNS_FOR_A_MOVE) {
+      throw HttpError.unavailable("the profiles' traffic is still being moved to a new map");
+    }
+    return open.mirror()
+        .atLeast(run + 1, PATIENCE)
+        .thenComposeAsync(_ -> writeAfter(after), Thread::startVirtualThread);
   }
 
   private CompletableFuture<Outcome> writeAfresh(long after) {
@@ -445,6 +471,6 @@ final class Writer {
     }
     rejections.sort(Comparator.comparingInt(Remark::row));
     List<Remark> inOrder = warnings.stream().sorted(Comparator.comparingInt(Remark::row)).toList();
-    return completedFuture(new Outcome(all, rejections, inOrder, saved.version()));
+    return completedFuture(new Outcome(all, rejections, inOrder, saved.version(), map));
   }
 }

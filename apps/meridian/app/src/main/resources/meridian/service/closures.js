@@ -25,6 +25,13 @@ export async function close(edges, seconds, query) {
   }
 }
 
+// A run of this profile that has all the traffic so far, or 0 if there is none in time.
+export const freshRun = (profile) =>
+  call(`/v1/incidents?profile=${profile}`, TIMEOUT_MS).then(
+    (page) => page.run,
+    () => 0,
+  );
+
 // An id may have more digits than a number holds.
 const asDigits = (_, value, context) =>
   typeof value === "number" ? (context?.source ?? value) : value;

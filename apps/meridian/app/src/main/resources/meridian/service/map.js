@@ -1,5 +1,5 @@
 // Draws the loaded graph on a canvas, and keeps one route and its isochrones up to date with the runs.
-import { close, reopen } from "./closures.js";
+import { close, freshRun, reopen } from "./closures.js";
 import { describeSteps } from "./directions.js";
 import { asRoute } from "./journeys.js";
 import { call, isSilence, mayPass } from "./service.js";
@@ -470,9 +470,9 @@ async function toggleRoad(x, y) {
     const query = state.profiles[chosen]?.shares_traffic === false ? `?profile=${chosen}` : "";
     const seconds = Number(element("ttl").value);
     const reply = await (opening ? reopen(edges, query) : close(edges, seconds, query));
-    if (chosen === profile()) {
-      state.run = Math.max(state.run, reply.profile_runs?.[chosen] ?? reply.run);
-    }
+    // The reply has the car's run, and a fresh lookup finds that of a profile which follows it.
+    const own = chosen && !query ? await freshRun(chosen) : reply.run;
+    if (chosen === profile()) state.run = Math.max(state.run, own);
   } catch (error) {
     const why = isSilence(error) ? "no answer came" : error.message;
     message.textContent = `The road ${mayPass(error) ? "may not have been" : "was not"} ${done}: ${why}.`;

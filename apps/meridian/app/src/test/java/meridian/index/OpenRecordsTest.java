@@ -38,9 +38,6 @@ class OpenRecordsTest {
     assertThat(List.of(new Delivery(door, List.of(traffic)), Steer.NOTHING, IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
     assertThat(limit.allowsWriteOf(traffic)).isTrue();
-    int[] mending = {Edit.Traffic.MENDING, Edit.Traffic.MARK, 3};
-    var mend = new Change(0, new Edit.Traffic(new long[] {9, 1, 1}, new long[] {0, 2, 2}, mending));
-    assertThat(List.of(mend, new Delivery(door, List.of(mend)))).allMatch(limit::allowsWriteOf);
     assertThat(schema.types())
         .filteredOn(type -> type.writeRefusal() != null)
         .extracting(TupleType::name)

@@ -3,21 +3,16 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.index.MeridianSpace;
-import meridian.index.release.SharedTraffic;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
@@ -114,9 +109,7 @@ class ProfilesTest {
 
     JsonNode reply = rig.ok("POST /v1/speeds", "1,4,180 1,2,20 1,5,30 1,6,9");
     assertThat(reply.path("rejected").findValuesAsString("row")).containsExactly("4");
-    assertThat(reply.path("profile_runs").propertyNames()).containsExactly("truck");
-    String pinned = "GET /v1/route?from=1&to=4&profile=truck&stale=ok&min_run=";
-    assertThat(rig.ok(pinned + reply.at("/profile_runs/truck").asLong(), "").path("time").asLong())
+    assertThat(route("truck", 1, 4).path("time").asLong())
         .as("at its top speed")
         .isBetween(28_470L, 28_490L);
     assertThat(route("car", 1, 4).path("time").asLong()).isBetween(14_230L, 14_250L);
@@ -143,7 +136,7 @@ class ProfilesTest {
 
     rig.node.client().drop(FeedRig.SPACE + "-truck");
     rig.serve(_ -> {});
-    assertThat(rig.ok("POST /v1/speeds", "1,4,50").has("profile_runs")).isFalse();
+    assertThat(rig.ok("POST /v1/speeds", "1,4,50 1,5,50").path("rejected")).hasSize(1);
     assertThat(rig.send("GET /v1/route?from=1&to=3&profile=truck", "").statusCode()).isEqualTo(404);
   }
 
@@ -163,54 +156,36 @@ class ProfilesTest {
     assertThat(route("truck", 1, 2).path("time").asLong()).isEqualTo(80_000);
   }
 
-  /** A service of the truck's space alone stands for requests that reached it in another order. */
   @Test
-  void whatHasComeToDifferIsMadeAsTheCarHasIt() throws Exception {
+  void speedsAndIncidentsEndForAllAndAProfilesOwnIncidentStays() throws Exception {
     rig.load(TRUCK, start(town("")), MeridianSpace.LEAST_PARTITIONS_FOR_DOORS, _ -> {});
     rig.ok("POST /v1/traffic", "1,2,closed 2,3,90000 1,5,70000");
     rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[3,4]]}");
-    rig.ok("PUT /v1/incidents/weak?profile=truck", "{\"edges\":[[4,3]]}");
+    rig.ok("PUT /v1/incidents/weak?profile=truck", "{\"edges\":[[4,3],[5,3]]}");
     List<JsonNode> wanted = trucksTraffic();
-    rig.serve(FeedRig.SPACE + "-truck", false, _ -> {});
-    rig.ok("POST /v1/traffic", "1,2,open 2,3,80000 2,1,closed 3,2,60000");
-    rig.ok("DELETE /v1/incidents/crash", "");
-    rig.ok("PUT /v1/incidents/ended", "{\"edges\":[[1,4]]}");
-    rig.serve(_ -> {});
-    assertThat(trucksTraffic()).isNotEqualTo(wanted);
-    rig.serve(FeedRig.SPACE, true, _ -> {});
-    while (!trucksTraffic().equals(wanted)) Thread.sleep(200);
+    assertThat(wanted).hasSize(8);
+    rig.ok("POST /v1/traffic", "4,3,closed 5,3,closed");
+    assertThat(trucksTraffic()).isEqualTo(wanted);
+    rig.ok("POST /v1/traffic", "4,3,reset 5,3,open");
+    assertThat(trucksTraffic()).isEqualTo(wanted);
+
+    rig.ok("POST /v1/speeds?ttl=1", "2,1,5 5,1,0");
+    rig.ok("PUT /v1/incidents/brief", "{\"edges\":[[3,5],[4,1]],\"ttl\":1}");
+    while (!trucksTraffic().equals(wanted)) Thread.sleep(100);
+    rig.ok("DELETE /v1/incidents/weak?profile=truck", "");
+    assertThat(trucksTraffic()).hasSize(5);
   }
 
-  /** A mend reads the clock while it reads the car, so the feed goes on just after that. */
   @Test
-  void aMendUndoesNothingThatTheFeedHasConfirmedMeanwhile() throws Exception {
+  void aTopicsRowsForTheTrucksRoadApplyOnce() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
-    rig.ok("POST /v1/speeds?ttl=9000", "1,2,10");
-    rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[3,4]],\"ttl\":9000}");
-    rig.serve(FeedRig.SPACE + "-truck", false, _ -> {});
-    rig.ok("POST /v1/traffic", "1,2,70000");
-    rig.ok("DELETE /v1/incidents/crash", "");
-    rig.serve(_ -> {});
-    List<JsonNode> before = trucksTraffic();
-    var client = rig.node.client();
-    Space truck = MeridianSpace.open(client, client.find(FeedRig.SPACE + "-truck").orElseThrow());
-    var feed =
-        new ArrayDeque<Runnable>(
-            List.of(
-                () -> rig.ok("DELETE /v1/incidents/crash", ""),
-                () -> rig.ok("POST /v1/traffic", "1,2,70000")));
-    SharedTraffic.mend(
-        rig.space(),
-        truck,
-        90,
-        Set.of(new SharedTraffic.Ends(1, 2)),
-        Set.of(Incidents.idOf("crash")),
-        () -> {
-          Optional.ofNullable(feed.poll()).ifPresent(Runnable::run);
-          return 0;
-        });
-    assertThat(feed).isEmpty();
-    assertThat(trucksTraffic()).isEqualTo(before);
+    String space = MeridianSpace.lastingName(rig.node.client(), rig.space().spec());
+    JsonNode reply = rig.ok("POST /v1/traffic?feed=1f-5-in-" + space, "1,5,70000 1,2,60000 1,6,9");
+    assertThat(reply.path("rejected").findValuesAsString("row")).containsExactly("3");
+    assertThat(route("truck", 1, 5).path("time").asLong()).isEqualTo(70_000);
+    rig.ok("POST /v1/traffic", "1,5,80000");
+    rig.ok("POST /v1/traffic?feed=1f-5-again-in-" + space, "1,5,70000 1,2,60000 1,6,9");
+    assertThat(route("truck", 1, 5).path("time").asLong()).isEqualTo(80_000);
   }
 
   private List<JsonNode> trucksTraffic() {
@@ -240,20 +215,18 @@ class ProfilesTest {
         .isEqualTo(99_000);
   }
 
-  /** The end of an incident that only the truck has shows that the service has begun to mend. */
   @Test
-  void aRoadThatTheCarGainsKeepsTheTrucksClosure() throws Exception {
+  void aRoadThatTheCarGainsOrLosesKeepsItsClosure() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
     rig.ok("POST /v1/traffic", "1,5,closed");
     List<JsonNode> wanted = trucksTraffic();
     MapText opened = town("").way(5, "highway=primary", 1, 5);
     rig.loader(2, _ -> {}).load(opened.read(folder), List.of(), true);
-    rig.serve(FeedRig.SPACE + "-truck", false, _ -> {});
-    rig.ok("PUT /v1/incidents/stray", "{\"edges\":[[1,4]]}");
+    assertThat(rig.changes()).containsExactly("[1,5,\"closed\"]");
+    assertThat(trucksTraffic()).isEqualTo(wanted);
 
-    rig.serve(FeedRig.SPACE, true, _ -> {});
-    while (trucksTraffic().toString().contains("stray")) Thread.sleep(200);
-    Thread.sleep(4000);
+    rig.loader(2, _ -> {}).load(town("").read(folder), List.of(), true);
+    assertThat(rig.changes()).isEmpty();
     assertThat(trucksTraffic()).isEqualTo(wanted);
   }
 

@@ -537,6 +537,7 @@ class ReleaseTest {
 
   private SpaceLink.Open open(Mirror mirror) {
     return new SpaceLink.Open(
+        "",
         space,
         mirror,
         new Backlog(System::nanoTime, Duration.ofSeconds(3)),

@@ -9,8 +9,7 @@ import java.util.stream.Stream;
  * Shape.Edges}, or empty if all would be 0.
  *
  * @param endSeconds unsigned
- * @param observedMillis the latest so far; it outlasts the speed, so that no older one follows. The
- *     high bits hold the token of any {@link Edit.Traffic#MARK}
+ * @param observedMillis the latest so far; it outlasts the speed, so that no older one follows
  * @param alarmSecond when the cell's {@link Expiry} is due, which is no later than any end; or 0
  */
 public record Annotations(
@@ -18,16 +17,11 @@ public record Annotations(
   /** The most that the two arrays take. */
   public static final int BYTES_PER_EDGE = Integer.BYTES + Long.BYTES;
 
-  /** Enough for the year 6000. */
-  static final int TIME_BITS = 47;
-
-  static final long TIME_MASK = (1L << TIME_BITS) - 1;
-
   /** A negative slot has none. */
   public Stamp stamp(int slot) {
     return new Stamp(
         slot < 0 || slot >= endSeconds.length ? 0 : Integer.toUnsignedLong(endSeconds[slot]),
-        slot < 0 || slot >= observedMillis.length ? 0 : observedMillis[slot] & TIME_MASK);
+        slot < 0 || slot >= observedMillis.length ? 0 : observedMillis[slot]);
   }
 
   /** Whether a closed edge would stay so without its incidents. */

@@ -61,24 +61,6 @@ final class Annotator {
   }
 
   long observedMillis(int slot) {
-    return observedAndMark(slot) & Annotations.TIME_MASK;
-  }
-
-  /** The token of the mend that has marked an edge, or 0. */
-  long mark(int slot) {
-    return observedAndMark(slot) >>> Annotations.TIME_BITS;
-  }
-
-  void setMark(int slot, long token) {
-    setObservedAndMark(slot, (token << Annotations.TIME_BITS) | observedMillis(slot));
-  }
-
-  void setObserved(int slot, long millis) {
-    setObservedAndMark(
-        slot, (mark(slot) << Annotations.TIME_BITS) | (millis & Annotations.TIME_MASK));
-  }
-
-  private long observedAndMark(int slot) {
     if (storedObserved != null) {
       return slot < storedObserved.length() ? storedObserved.get(slot) : 0;
     }
@@ -101,17 +83,17 @@ final class Annotator {
     ends[slot] = (int) second;
   }
 
-  private void setObservedAndMark(int slot, long bits) {
-    if (bits == observedAndMark(slot)) {
+  void setObserved(int slot, long millis) {
+    if (millis == observedMillis(slot)) {
       return;
     }
     if (storedObserved != null && storedObserved.length() > 0) {
-      storedObserved.set(slot, bits);
+      storedObserved.set(slot, millis);
       return;
     }
     rewrite();
     observed = observed.length > 0 ? observed : new long[slotCount(shape)];
-    observed[slot] = bits;
+    observed[slot] = millis;
   }
 
   /** After the timer has fired, sets it for the first end that is left. */

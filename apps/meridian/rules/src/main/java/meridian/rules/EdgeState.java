@@ -1,6 +1,7 @@
 package meridian.rules;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,30 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
       });
     }
     return all;
+  }
+
+  /** Any edge of a cell. */
+  public static EdgeState of(Shape shape, Weights weights, long from, long to) {
+    EdgeState open = ofOpen(shape, weights, from, to);
+    return open.live >= 0
+        ? open
+        : new Closures(weights.allClosures()).over(from, to, open.loaded, open.live, open.stated);
+  }
+
+  /**
+   * For each slot, what routes use: a weight, {@code CLOSED}, or {@code RESET} for the map's own.
+   */
+  public static int[] bySlot(Shape shape, Weights weights) {
+    int[] edges = weights.edges();
+    int[] loaded = shape.edges().loaded();
+    int[] states = new int[edges.length];
+    Arrays.setAll(
+        states,
+        slot ->
+            edges[slot] != loaded[slot] || Stated.has(weights.stated(), slot)
+                ? edges[slot]
+                : Edit.Traffic.RESET);
+    return states;
   }
 
   /** An edge of a cell that routes may use. */

@@ -57,18 +57,6 @@ public sealed interface Edit {
     /** Does nothing. The rules of 0.6.0 put it before writes that they parked again. */
     static final int STRANDED = -16;
 
-    /**
-     * The following rows are a mend's, whose token is in {@code from}. Each applies only if its
-     * edge still has that token's {@link #MARK}.
-     */
-    public static final int MENDING = -17;
-
-    /** Marks an edge for a mend. Any other row for the edge takes the mark off. */
-    public static final int MARK = -18;
-
-    /** Tokens are positive, and less than this. */
-    public static final int TOKEN_END = 1 << (Long.SIZE - 1 - Annotations.TIME_BITS);
-
     static Traffic of(int instruction, long operand) {
       return new Traffic(new long[] {operand}, new long[1], new int[] {instruction});
     }

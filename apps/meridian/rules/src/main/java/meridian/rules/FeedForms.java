@@ -23,23 +23,11 @@ final class FeedForms {
       return false;
     }
     Edit.Traffic rows = sent.unpacked();
-    boolean isMend = beginsWithToken(rows);
     return isEachRow(
         rows,
         i ->
-            (isMend && i == 0)
-                || (rows.weights()[i] == Edit.Traffic.STAMP && isSecond(rows.from()[i]))
-                || ((rows.weights()[i] >= Edit.Traffic.OPEN
-                        || (isMend && rows.weights()[i] == Edit.Traffic.MARK))
-                    && isEdgeOf(change.cell(), rows, i)));
-  }
-
-  private static boolean beginsWithToken(Edit.Traffic rows) {
-    return rows.weights().length > 0
-        && rows.from().length > 0
-        && rows.weights()[0] == Edit.Traffic.MENDING
-        && rows.from()[0] > 0
-        && rows.from()[0] < Edit.Traffic.TOKEN_END;
+            (rows.weights()[i] == Edit.Traffic.STAMP && isSecond(rows.from()[i]))
+                || (rows.weights()[i] >= Edit.Traffic.OPEN && isEdgeOf(change.cell(), rows, i)));
   }
 
   static boolean isIncident(IncidentReport report) {
@@ -87,7 +75,7 @@ final class FeedForms {
   }
 
   /** A cell keeps it as an unsigned int. */
-  private static boolean isSecond(long end) {
+  static boolean isSecond(long end) {
     return end >>> Integer.SIZE == 0;
   }
 

@@ -15,6 +15,7 @@ final class FeedRules {
     void send(long map, List<Change> changes, Out out);
   }
 
+  private final Keys<Long> keys;
   private final Table<Long, Catalog> catalogs;
   private final Table<Long, FeedMark> marks;
   private final Bag<Long, FeedMark.Raise> raises;
@@ -24,6 +25,7 @@ final class FeedRules {
    * @param keys ones from which any cell may be emitted to
    */
   FeedRules(Rules rules, Keys<Long> keys, Table<Long, Catalog> catalogs) {
+    this.keys = keys;
     this.catalogs = catalogs;
     marks = rules.table(FeedMark.class, keys, it -> FeedMark.keyOf(it.feed()), FeedMark::feed);
     raises = rules.bag(FeedMark.Raise.class, keys, it -> FeedMark.keyOf(it.feed()));
@@ -65,6 +67,7 @@ final class FeedRules {
             way.send(served.get().map(), it.changes(), out);
           }
         });
+    ProfileRules.define(rules, keys, catalogs, way);
   }
 
   private static boolean raise(Rows<FeedMark> rows, long feed, long offset) {

@@ -31,8 +31,6 @@ final class IncidentRules {
   private final Bag<Long, Incident.Deadline> deadlines;
   private final Table<Long, NextBlocks> nextBlocks;
   private final Bag<Long, Incident.Narrowing> narrowings;
-  private final Bag<Long, IncidentMend> mends;
-  private final Table<Long, IncidentMend.MendMark> marks;
   private final Releasing releasing;
 
   IncidentRules(
@@ -52,10 +50,6 @@ final class IncidentRules {
             .merge(Incident.Deadline::id, (_, later) -> later);
     restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
     nextBlocks = rules.table(NextBlocks.class, numbers, _ -> Catalog.KEY, NextBlocks::number);
-    mends = rules.bag(IncidentMend.class, numbers, _ -> Catalog.KEY);
-    marks =
-        rules.table(
-            IncidentMend.MendMark.class, numbers, _ -> Catalog.KEY, IncidentMend.MendMark::id);
     narrowings = rules.bag(Incident.Narrowing.class, numbers, _ -> Catalog.KEY);
   }
 
@@ -64,25 +58,7 @@ final class IncidentRules {
         .rule("report incident", reports)
         .with(incidents.rows())
         .with(catalogs.slot())
-        .with(marks.rows())
-        .fire((report, all, served, marked, out) -> {
-          marked.find(report.incident().id()).ifPresent(it -> marked.remove(it.id()));
-          replace(report, all, served, out);
-        });
-    rules
-        .rule("mend incident", mends)
-        .with(incidents.rows())
-        .with(catalogs.slot())
-        .with(marks.rows())
-        .fire((mend, all, served, marked, out) -> {
-          long id = mend.report().incident().id();
-          if (mend.onlyMarks()) {
-            marked.put(new IncidentMend.MendMark(id, mend.token()));
-          } else if (marked.find(id).filter(it -> it.token() == mend.token()).isPresent()) {
-            marked.remove(id);
-            replace(mend.report(), all, served, out);
-          }
-        });
+        .fire(this::replace);
     rules
         .rule("restate incident", restatements)
         .with(incidents.rows())

@@ -19,6 +19,9 @@ import blackboard.api.Program;
   FeedEnd.class,
   FeedMark.Raise.class,
   Consignment.class,
+  SideRows.class,
+  SideMove.class,
+  FeedCopy.class,
   GrowthClaim.class
 })
 public abstract class MeridianProgram implements Program {}

@@ -7,7 +7,7 @@ package meridian.rules;
  * @param id a hash of its name
  * @param text its file, or empty if it is one that is shipped
  * @param topSpeed in km/h, or 0
- * @param fedAfter services send it the traffic of the car's later runs; its loader copies the rest
+ * @param fedAfter in the car's later runs, rows for roads that only this profile has are accepted
  * @param fedIn the space whose run that is, since a restored one has other runs
  * @param served false until it has its map and the car's traffic
  */
@@ -26,6 +26,7 @@ public record ProfileRow(
   /** A row is written at least so many runs before its {@link #fedAfter}. */
   public static final int NOTICE_RUNS = Releases.NOTICE_RUNS;
 
+  /** Whether it shares the car's traffic. */
   public boolean isFed() {
     return fedAfter != NEVER;
   }

@@ -170,7 +170,6 @@ final class Repair {
         successors().map(next -> new Forwarding(next, shape, annotator)).orElse(null);
     Stamp stamp = null;
     long incident = 0;
-    long token = 0;
     for (int i = 0; i < rows.weights().length; i++) {
       long from = rows.from()[i];
       long to = rows.to()[i];
@@ -188,14 +187,8 @@ final class Repair {
         case Edit.Traffic.UNBLOCK_ALL ->
             annotator.blocks().forEach(block -> unblock(from, block, onward));
         case Edit.Traffic.STRANDED -> {}
-        case Edit.Traffic.MENDING -> token = from;
-        case Edit.Traffic.MARK -> {
-          if (mayBeEdge(from, to) && shape.loaded(from, to) >= 0) {
-            annotator.setMark(shape.slot(from, to), token);
-          }
-        }
         default -> {
-          applyRow(change, stamp, token, from, to, weight);
+          applyRow(change, stamp, from, to, weight);
           if (onward != null) {
             onward.changed(from, to);
           }
@@ -215,16 +208,9 @@ final class Repair {
     return mayBeEdge(from, to) && (loaded >= 0 || !change.carried());
   }
 
-  private void applyRow(
-      Change change, @Nullable Stamp stamp, long token, long from, long to, int weight) {
+  private void applyRow(Change change, @Nullable Stamp stamp, long from, long to, int weight) {
     int slot = shape.slot(from, to);
     int loaded = slot < 0 ? -1 : shape.edges().loaded()[slot];
-    if (token != 0 && (loaded < 0 || annotator.mark(slot) != token)) {
-      return;
-    }
-    if (token == 0 && loaded >= 0 && !annotator.isBlank()) {
-      annotator.setMark(slot, 0);
-    }
     if (!takes(change, from, to, loaded)
         || (weight == Edit.Traffic.UNLOAD && !mayUnload)
         || (loaded >= 0 && !restamp(slot, change.feed(), stamp, weight))) {

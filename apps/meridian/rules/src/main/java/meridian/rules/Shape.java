@@ -139,12 +139,12 @@ public record Shape(
     return vertices[slot % 2 == 0 ? low : edges.heads()[slot / 2]];
   }
 
-  interface SlotVisitor {
+  public interface SlotVisitor {
     void visit(int slot, long from, long to);
   }
 
   /** Shows each slot, with the names of its edge's ends. */
-  void forEachEdge(SlotVisitor visitor) {
+  public void forEachEdge(SlotVisitor visitor) {
     for (int low = 0; low < real; low++) {
       for (int slot = 2 * edges.start()[low]; slot < 2 * edges.start()[low + 1]; slot++) {
         visitor.visit(slot, tail(low, slot), tail(low, slot ^ 1));

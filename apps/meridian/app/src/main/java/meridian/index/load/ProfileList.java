@@ -2,6 +2,8 @@ package meridian.index.load;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.Digests;
@@ -15,17 +17,23 @@ import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
 import meridian.index.Nodes;
-import meridian.index.release.SharedTraffic;
+import meridian.index.RoadIndex;
+import meridian.index.profile.FeedCopier;
+import meridian.index.profile.SideMover;
+import meridian.index.release.Release;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
+import meridian.rules.SideMove;
+import meridian.rules.SideRoad;
 import meridian.rules.Steer;
 
 /**
  * A loader's view of the profiles that go with a car's space. It takes a new one through its steps:
- * listed, built, fed, given the earlier traffic, and served (journal/profiles.md).
+ * listed, built, fed, given the car's traffic, and served (journal/profiles.md).
  */
 public final class ProfileList {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final long CACHE_BYTES = 64 << 20;
 
   /**
    * A profile, as far as the cluster knows it.
@@ -122,7 +130,6 @@ public final class ProfileList {
       return;
     }
     listing().write(entry.row(0));
-    // A loader that stopped while it copied the traffic may have left some that is out of date.
     open(spaceOf(entry.name()))
         .filter(space -> mapIn(space).isPresent())
         .ifPresent(space -> {
@@ -136,6 +143,7 @@ public final class ProfileList {
     Space car = listing();
     ProfileRow row = entry.row(edgeCount);
     if (entry.drives()) {
+      car.write(SideMove.BEGINNING);
       Optional<ProfileRow> fed = find(entry.name()).filter(it -> it.served() && it.isFed());
       if (fed.isPresent()) {
         row = row.fedAfter(fed.get().fedAfter(), fed.get().fedIn()).asServed();
@@ -143,20 +151,45 @@ public final class ProfileList {
       } else {
         row = announce(car, row);
       }
-      Space own = require(spaceOf(entry.name()));
-      SharedTraffic.copy(car, own, entry.topSpeed(), fed.isEmpty(), progress);
-      for (ProfileRow earlier : served()) {
-        if (earlier.fedAfter() < row.fedAfter()) {
-          SharedTraffic.copyEdges(
-              require(spaceOf(earlier.name())), own, entry.topSpeed(), fed.isEmpty(), progress);
-        }
-      }
+      copyTraffic(car, entry.name());
     }
     car.write(row.asServed());
     car.freshVersion();
   }
 
-  /** Returns once every write that services do not pass on is in a finished run. */
+  private void copyTraffic(Space car, String profile) {
+    progress.accept("copying the car's traffic");
+    Space own = require(spaceOf(profile));
+    String home = MeridianSpace.lastingName(cluster, car.spec());
+    try (Mirror cars = car.mirror(CACHE_BYTES, RoadIndex.TABLES);
+        Mirror owns = own.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+      var copier = new FeedCopier(profile, home, cars, owns, copy -> own.write(copy));
+      long run = Release.read(cars, MirrorView::version);
+      while (!Release.read(owns, view -> FeedCopier.covers(view, home, run))) {
+        if (find(profile).filter(ProfileRow::isFed).isEmpty()) {
+          throw new BadInputException("another load of the profile " + profile + " has begun");
+        }
+        if (!copier.copy()) settleSideRoads();
+      }
+    }
+  }
+
+  /** Comes before and after a release of the car's map. It does nothing without profiles. */
+  public void settleSideRoads() {
+    Space car = open(carSpace).filter(it -> MeridianSpace.has(it, SideMove.class)).orElse(null);
+    if (car != null && car.read(Match.of(SideMove.SideState.class).at(SideRoad.KEY)).isPresent()) {
+      SideMover.settle(car, this::fedSpaces, part -> car.write(part));
+    }
+  }
+
+  private List<Space> fedSpaces() {
+    return rows().stream()
+        .filter(ProfileRow::isFed)
+        .flatMap(row -> open(spaceOf(row.name())).stream())
+        .toList();
+  }
+
+  /** Returns once every service accepts rows for the profile's own roads. */
   private ProfileRow announce(Space car, ProfileRow row) {
     progress.accept("joining the traffic feed");
     String name = MeridianSpace.lastingName(cluster, car.spec());

@@ -35,7 +35,7 @@ public final class CarryOver {
   private final Side from;
   private final Side to;
 
-  record Side(Space space, Mirror mirror, Catalog map) {
+  private record Side(Space space, Mirror mirror, Catalog map) {
     static Side of(Space space, Mirror mirror) {
       if (space.count(Match.of(Catalog.class)) == 0) {
         throw new BadInputException("the space " + space.spec().name() + " holds no graph");
@@ -121,7 +121,7 @@ public final class CarryOver {
     to.requireSound();
   }
 
-  static void copyMarks(Space from, Space to) {
+  private static void copyMarks(Space from, Space to) {
     to.write(from.scan(Match.of(FeedEnd.class)).map(it -> raise(it.feed(), it.offset())).toList());
     if (MeridianSpace.has(from, FeedMark.class)) {
       to.write(

@@ -57,14 +57,6 @@ public record EdgeCopies(List<Row> weights, List<Row> stops, List<Row> closures)
     }
   }
 
-  /** The live weights and the stops, as a feed of speeds would give them. */
-  public List<Row> speeds() {
-    return Stream.concat(
-            weights.stream().filter(row -> row.weight >= 0),
-            stops.stream().map(row -> new Row(row.from, row.to, TrafficRow.CLOSED, row.stamp)))
-        .toList();
-  }
-
   /** They must be applied in this order. */
   public List<Record> changesFor(RoadIndex index) {
     return Stream.of(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -25,7 +26,6 @@ import meridian.index.region.Errand.Verdict;
 import meridian.index.region.Far;
 import meridian.index.street.Ways;
 import meridian.rules.Change;
-import meridian.rules.EdgeState;
 import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges a request's rows against one map, which may be retired, and turns them into tuples. */
 public final class TrafficRows {
-  /** Among {@link #states}, that of an edge which the map lacks. */
-  public static final int UNKNOWN = Integer.MIN_VALUE;
+  /** What a row, which counts from 0, says of one of the map's own segments. */
+  public record Taken(int row, EdgeCopies.Row road) {}
 
   private record Ends(long from, long to) {}
 
@@ -49,12 +49,16 @@ public final class TrafficRows {
   /** In km/h, or 0. */
   private final double topSpeed;
 
+  private final @Nullable Consumer<Taken> listener;
+
   /** Rows that are not {@code wanted} are left out without a remark. */
   public TrafficRows(Nodes nodes, IntPredicate wanted) {
-    this(nodes, wanted, 0);
+    this(nodes, wanted, 0, null);
   }
 
-  private TrafficRows(Nodes nodes, IntPredicate wanted, double topSpeed) {
+  private TrafficRows(
+      Nodes nodes, IntPredicate wanted, double topSpeed, @Nullable Consumer<Taken> listener) {
+    this.listener = listener;
     this.topSpeed = topSpeed;
     this.tables = nodes.tables();
     this.nodes = nodes;
@@ -63,28 +67,31 @@ public final class TrafficRows {
 
   /** The same for a profile that no row makes faster than so many km/h; 0 sets no bound. */
   public TrafficRows cappedAt(double speed) {
-    return speed == topSpeed ? this : new TrafficRows(nodes, wanted, speed);
+    return speed == topSpeed ? this : new TrafficRows(nodes, wanted, speed, listener);
+  }
+
+  /** The same, which also tells of each row that it takes. */
+  public TrafficRows telling(Consumer<Taken> taken) {
+    return new TrafficRows(nodes, wanted, topSpeed, taken);
+  }
+
+  private void tell(int row, long from, long to, int weight, Stamp stamp) {
+    if (listener != null) {
+      listener.accept(new Taken(row, new EdgeCopies.Row(from, to, weight, stamp)));
+    }
+  }
+
+  /** A weight, within the top speed. */
+  public int capped(int weight, Segment segment) {
+    return topSpeed == 0 || weight < 0
+        ? weight
+        : capped(weight, new Verdict(segment, true, metres(segment)));
   }
 
   private int capped(int weight, Verdict verdict) {
     return topSpeed == 0 || weight < 0
         ? weight
         : Math.max(weight, Earth.millis(verdict.metres(), topSpeed));
-  }
-
-  /** Those of another profile's rows whose segments this map has, as they apply here. */
-  public List<EdgeCopies.Row> fitted(List<EdgeCopies.Row> rows) {
-    var verdicts = new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), true);
-    List<EdgeCopies.Row> fitted = new ArrayList<>();
-    for (int i = 0; i < rows.size(); i++) {
-      EdgeCopies.Row row = rows.get(i);
-      Verdict verdict = verdicts.of(i);
-      if (verdict != null && verdict.loaded()) {
-        fitted.add(
-            new EdgeCopies.Row(row.from(), row.to(), capped(row.weight(), verdict), row.stamp()));
-      }
-    }
-    return fitted;
   }
 
   /** Unless {@code add} is set, a map rejects the rows that name none of its segments. */
@@ -106,6 +113,7 @@ public final class TrafficRows {
       Segment segment = verdict.segment();
       if (verdict.loaded()) {
         sorter.add(i, segment, capped(row.weight(), verdict));
+        tell(i, row.from(), row.to(), row.weight(), Stamp.NONE);
       } else if (nodes.isMap() && !add) {
         sorter.reject(i, unknownSegment(row.from(), row.to()) + "; add=true allows such rows");
       } else if (mayOpenZone(row, segment)) {
@@ -219,19 +227,27 @@ public final class TrafficRows {
         sorter.reject(
             i, "this reads as a turn penalty, from,via,to,seconds; as a speed, write it " + rate);
       } else {
-        add(sorter, i, verdict, speed, stamp);
+        add(sorter, i, speed.from(), speed.to(), verdict, speed, stamp);
       }
     }
     return sorter.finish(TrafficBatch.NO_ENDS);
   }
 
-  private void add(TrafficBatch.Sorter sorter, int row, Verdict verdict, Speed speed, Stamp stamp) {
+  private void add(
+      TrafficBatch.Sorter sorter,
+      int row,
+      long from,
+      long to,
+      Verdict verdict,
+      Speed speed,
+      Stamp stamp) {
     double rate = speed.kilometresPerHour();
-    sorter.add(
-        row,
-        verdict.segment(),
-        rate == 0 ? TrafficRow.CLOSED : capped(Earth.millis(verdict.metres(), rate), verdict),
-        speed.observedMillis() == 0 ? stamp : new Stamp(stamp.endSecond(), speed.observedMillis()));
+    int weight =
+        rate == 0 ? TrafficRow.CLOSED : capped(Earth.millis(verdict.metres(), rate), verdict);
+    Stamp own =
+        speed.observedMillis() == 0 ? stamp : new Stamp(stamp.endSecond(), speed.observedMillis());
+    sorter.add(row, verdict.segment(), weight, own);
+    tell(row, from, to, weight, own);
   }
 
   /**
@@ -261,7 +277,7 @@ public final class TrafficRows {
       for (int segment = firstSegment[i]; segment < firstSegment[i + 1]; segment++) {
         Verdict verdict = verdicts.of(segment);
         if (verdict != null && verdict.loaded()) {
-          add(sorter, i, verdict, speed, stamp);
+          add(sorter, i, ends.get(2 * segment), ends.get(2 * segment + 1), verdict, speed, stamp);
           taken = true;
         }
       }
@@ -306,30 +322,6 @@ public final class TrafficRows {
     }
     IncidentReport report = report(id, name, ends, endMillis, verdicts);
     return TrafficBatch.ofTuples(1, wanted, _ -> report).warnedOf(warnings);
-  }
-
-  /**
-   * For edges that are each given as two ids: the live weight within the top speed, or else {@code
-   * CLOSED}, {@code RESET} for the map's own weight, or {@link #UNKNOWN}.
-   */
-  public int[] states(long[] ends) {
-    int[] states = new int[ends.length / 2];
-    var verdicts =
-        new Verdicts(states.length, i -> ends[2 * i], i -> ends[2 * i + 1], topSpeed > 0);
-    for (int i = 0; i < states.length; i++) {
-      Verdict verdict = verdicts.of(i);
-      states[i] = verdict == null || !verdict.loaded() ? UNKNOWN : state(verdict);
-    }
-    return states;
-  }
-
-  private int state(Verdict verdict) {
-    Segment segment = verdict.segment();
-    long cell = segment.cell();
-    EdgeState edge =
-        EdgeState.ofOpen(
-            tables.shape(cell), tables.weights(cell), segment.tails()[0], segment.heads()[0]);
-    return edge.hasLiveWeight() ? capped(edge.live(), verdict) : TrafficRow.RESET;
   }
 
   /**

@@ -1,0 +1,213 @@
+package meridian.index.profile;
+
+import blackboard.client.MirrorView;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.graph.TrafficRow;
+import meridian.index.RoadIndex;
+import meridian.index.Tables;
+import meridian.index.traffic.EdgeCopies;
+import meridian.index.traffic.EdgeCopies.Row;
+import meridian.index.traffic.Segment;
+import meridian.index.traffic.TrafficRows;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.EdgeState;
+import meridian.rules.FeedCopy;
+import meridian.rules.FeedCopy.Basis;
+import meridian.rules.FeedCopy.Copied;
+import meridian.rules.Incident;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.SideRoad;
+import meridian.rules.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one run of a profile with one of the car's space, and sends the difference.
+ *
+ * <p>A profile holds only the outcome for each road, as a speed that never ends. So it has no
+ * timers of its own, and only its own incidents make closures there.
+ */
+final class Comparison {
+  private static final int ROWS_IN_A_PART = 20_000;
+
+  /** Other copiers leave a large copy alone for as long as its parts keep coming. */
+  private static final Duration MOST_BETWEEN_PARTS = Duration.ofSeconds(1);
+
+  /** The states of one of the car's cells, by the slots of this shape. */
+  record CellStates(WeakReference<Shape> shape, int[] bySlot) {}
+
+  private record Ends(long from, long to) {}
+
+  private final MirrorView carsView;
+  private final RoadIndex ownIndex;
+  private final MapRoads car;
+  private final MapRoads own;
+  private final TrafficRows caps;
+  private final Copied before;
+  private final Basis basis;
+  private final Consumer<FeedCopy> sender;
+  private final Set<Ends> blocked = new HashSet<>();
+  private final List<Row> speeds = new ArrayList<>();
+  private final List<Row> resets = new ArrayList<>();
+  private long token;
+  private long sentNanos = System.nanoTime();
+
+  Comparison(
+      MirrorView car, MirrorView own, Copied before, Basis basis, Consumer<FeedCopy> sender) {
+    carsView = car;
+    ownIndex = RoadIndex.of(own);
+    this.car = MapRoads.served(car);
+    this.own = MapRoads.served(own);
+    caps = ownIndex.rows(_ -> true).cappedAt(basis.topSpeed());
+    this.before = before;
+    this.basis = basis;
+    this.sender = sender;
+    token = before.token();
+  }
+
+  /**
+   * Returns the last token that it has sent.
+   *
+   * @param states those of any of the car's cells as the profile has them; it brings them up to
+   *     date
+   */
+  long run(LongObjectHashMap<@Nullable CellStates> states) {
+    boolean isAfresh = !before.isWhole() || !basis.equals(before.basis());
+    findBlocked();
+    car.forEachCell(cell -> {
+      if (isAfresh || !car.tables().isUnchangedSince(before.through(), cell)) {
+        Shape shape = car.tables().shape(cell);
+        int[] now = EdgeState.bySlot(shape, car.tables().weights(cell));
+        CellStates known = states.put(cell, new CellStates(new WeakReference<>(shape), now));
+        // An added edge makes a new shape, with other slots.
+        int[] earlier = known != null && known.shape.refersTo(shape) ? known.bySlot : null;
+        compareCell(shape, now, earlier, isAfresh);
+        sendIfDue();
+      }
+    });
+    for (SideRoad road : carsView.at(SideRoad.class, SideRoad.KEY)) {
+      compare(road.from(), road.to());
+    }
+    blocked.forEach(road -> compare(road.from, road.to));
+    if (isAfresh) {
+      own.forEachCell(this::compareTouched);
+    } else {
+      pairs(before.blocked())
+          .filter(road -> !blocked.contains(road))
+          .forEach(road -> compare(road.from, road.to));
+    }
+    send(true);
+    return token;
+  }
+
+  private void findBlocked() {
+    for (Incident incident : carsView.at(Incident.class, Catalog.KEY)) {
+      pairs(incident.ends())
+          .filter(road -> !car.has(road.from, road.to) && own.has(road.from, road.to))
+          .forEach(blocked::add);
+    }
+  }
+
+  private static Stream<Ends> pairs(long[] ends) {
+    return Stream.iterate(0, i -> i < ends.length, i -> i + 2)
+        .map(i -> new Ends(ends[i], ends[i + 1]));
+  }
+
+  private void compareCell(Shape shape, int[] now, int @Nullable [] earlier, boolean isAfresh) {
+    Tables tables = car.tables();
+    if (Arrays.equals(earlier, now)) {
+      return;
+    }
+    shape.forEachEdge((slot, tail, head) -> {
+      boolean mayDiffer =
+          isAfresh ? now[slot] != TrafficRow.RESET : earlier == null || earlier[slot] != now[slot];
+      if (mayDiffer && shape.edges().loaded()[slot] >= 0 && isRoad(tables, tail, head)) {
+        compare(tables.id(tail), tables.id(head), now[slot]);
+      }
+    });
+  }
+
+  private void compareTouched(long cell) {
+    Tables tables = own.tables();
+    for (EdgeState edge : EdgeState.touched(tables.shape(cell), tables.weights(cell))) {
+      if (edge.loaded() >= 0 && isRoad(tables, edge.from(), edge.to())) {
+        long from = tables.id(edge.from());
+        long to = tables.id(edge.to());
+        // All others have been compared by now.
+        if (wanted(from, to) == TrafficRow.RESET) compare(from, to, TrafficRow.RESET);
+      }
+    }
+    sendIfDue();
+  }
+
+  private static boolean isRoad(Tables tables, long tail, long head) {
+    return !Names.isSource(tail) && !Names.isSource(head) && tables.standsForSegment(tail, head);
+  }
+
+  private int wanted(long from, long to) {
+    Segment segment = car.find(from, to);
+    if (segment != null) {
+      EdgeState edge = car.edge(segment);
+      return edge.closed() ? TrafficRow.CLOSED : MapRoads.liveState(edge);
+    }
+    if (blocked.contains(new Ends(from, to))) {
+      return TrafficRow.CLOSED;
+    }
+    SideRoad road = carsView.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to));
+    return road == null ? TrafficRow.RESET : road.state();
+  }
+
+  private void compare(long from, long to) {
+    compare(from, to, wanted(from, to));
+    sendIfDue();
+  }
+
+  private void compare(long from, long to, int wanted) {
+    Segment segment = own.find(from, to);
+    if (segment == null) {
+      return;
+    }
+    int state = caps.capped(wanted, segment);
+    if (state != MapRoads.liveState(own.edge(segment))) {
+      (state == TrafficRow.RESET ? resets : speeds).add(new Row(from, to, state, Stamp.NONE));
+    }
+  }
+
+  private void sendIfDue() {
+    if (speeds.size() + resets.size() >= ROWS_IN_A_PART
+        || System.nanoTime() - sentNanos > MOST_BETWEEN_PARTS.toNanos()) {
+      send(false);
+    }
+  }
+
+  private void send(boolean isLast) {
+    List<Change> changes =
+        Stream.concat(
+                EdgeCopies.changes(speeds, true, ownIndex).stream(),
+                EdgeCopies.changes(resets, false, ownIndex).stream())
+            .map(it -> ((Change) it).packed())
+            .toList();
+    long run = carsView.version();
+    long earlier = basis.equals(before.basis()) ? before.through() : -1;
+    long[] ends = blocked.stream().flatMapToLong(it -> LongStream.of(it.from, it.to)).toArray();
+    long next = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    sender.accept(
+        new FeedCopy(token, new Copied(next, basis, isLast ? run : earlier, run, ends), changes));
+    token = next;
+    speeds.clear();
+    resets.clear();
+    sentNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,222 @@
+package meridian.index.profile;
+
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import meridian.graph.TrafficRow;
+import meridian.index.MissingRowException;
+import meridian.index.NotLoadedException;
+import meridian.index.RoadIndex;
+import meridian.index.traffic.EdgeCopies;
+import meridian.index.traffic.EdgeCopies.Row;
+import meridian.rules.Annotations;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.SideMove;
+import meridian.rules.SideMove.SideState;
+import meridian.rules.SideRoad;
+import meridian.rules.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves traffic between the cells and the {@link SideRoad}s after a release of the car's map. A
+ * switch freezes both the old cells and the side roads, and writers wait for the step that concerns
+ * them. So every mover reads the same, and any may begin, stop or pause.
+ */
+public final class SideMover {
+  private static final List<Class<? extends Record>> TABLES =
+      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class)).toList();
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final long CACHE_BYTES = 64 << 20;
+  private static final int ROADS_IN_A_PART = 10_000;
+  private static final int CELLS_AT_ONCE = 500;
+
+  private final Mirror cars;
+  private final Consumer<SideMove> sender;
+
+  private SideMover(Mirror cars, Consumer<SideMove> sender) {
+    this.cars = cars;
+    this.sender = sender;
+  }
+
+  /** Whether the served map's cells have the traffic of the roads that it has gained. */
+  public static boolean hasGiven(MirrorView car) {
+    SideState state = stateIn(car);
+    return state == null || state.given() == RoadIndex.of(car).catalog().map();
+  }
+
+  /** Whether the side roads also have that of the roads which it has lost. */
+  public static boolean hasTaken(MirrorView car) {
+    SideState state = stateIn(car);
+    return state == null || state.taken() == RoadIndex.of(car).catalog().map();
+  }
+
+  /**
+   * Returns when nothing is left to move.
+   *
+   * @param profiles the spaces of those that share the car's traffic
+   */
+  public static void settle(Space car, Supplier<List<Space>> profiles, Consumer<SideMove> sender) {
+    try (Mirror cars = car.mirror(CACHE_BYTES, TABLES)) {
+      var mover = new SideMover(cars, sender);
+      while (!mover.step(profiles)) {
+        // A release that has overtaken this one leaves more to do.
+      }
+    }
+  }
+
+  private boolean step(Supplier<List<Space>> profiles) {
+    MirrorView view = cars.fresh(PATIENCE).join();
+    var ended = new CompletableFuture<Boolean>();
+    var _ = view.keep(ended);
+    try {
+      SideState state = stateIn(view);
+      if (state == null) {
+        sender.accept(SideMove.BEGINNING);
+      } else if (!hasGiven(view)) {
+        give(view);
+      } else if (!hasTaken(view)) {
+        take(view, state.taken(), profiles.get());
+      } else {
+        return true;
+      }
+    } finally {
+      ended.complete(true);
+    }
+    // A parked part would hold up its step for good.
+    MirrorView after = cars.fresh(PATIENCE).join();
+    if (!hasTaken(after) && Objects.equals(stateIn(after), stateIn(view))) {
+      RoadIndex.of(after).refuseIfDamaged();
+    }
+    return false;
+  }
+
+  private static @Nullable SideState stateIn(MirrorView view) {
+    return view.get(SideState.class, SideRoad.KEY);
+  }
+
+  private void give(MirrorView view) {
+    MapRoads served = MapRoads.served(view);
+    List<SideRoad> gained = new ArrayList<>();
+    for (SideRoad road : view.at(SideRoad.class, SideRoad.KEY)) {
+      if (served.has(road.from(), road.to())) gained.add(road);
+    }
+    send(served.catalog().map(), true, gained, some -> changes(some, RoadIndex.of(view)));
+  }
+
+  private static List<Change> changes(List<SideRoad> roads, RoadIndex index) {
+    var copies = new EdgeCopies(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (SideRoad road : roads) {
+      int weight = road.live() >= 0 ? road.live() : TrafficRow.RESET;
+      copies.weights().add(new Row(road.from(), road.to(), weight, road.stamp()));
+      if (road.live() == TrafficRow.CLOSED) {
+        copies.stops().add(new Row(road.from(), road.to(), TrafficRow.CLOSED, road.stamp()));
+      }
+      if (road.closed()) {
+        copies.closures().add(new Row(road.from(), road.to(), TrafficRow.CLOSED, Stamp.NONE));
+      }
+    }
+    return copies.changesFor(index).stream().map(Change.class::cast).toList();
+  }
+
+  /** What no profile has is only a leftover of the release. */
+  private void take(MirrorView view, long oldMap, List<Space> profiles) {
+    MapRoads served = MapRoads.served(view);
+    List<SideRoad> lost = lost(view, oldMap, served);
+    List<SideRoad> kept = new ArrayList<>();
+    for (Space profile : profiles) {
+      try (Mirror mirror = profile.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+        List<SideRoad> had =
+            mirror
+                .fresh(PATIENCE)
+                .thenCompose(it -> it.compute(own -> within(MapRoads.served(own), lost)))
+                .join();
+        kept.addAll(had);
+      }
+    }
+    send(served.catalog().map(), false, kept.stream().distinct().toList(), _ -> List.of());
+  }
+
+  private static List<SideRoad> within(MapRoads map, List<SideRoad> roads) {
+    return roads.stream().filter(it -> map.has(it.from(), it.to())).toList();
+  }
+
+  private static List<SideRoad> lost(MirrorView view, long oldMap, MapRoads served) {
+    if (view.get(Catalog.class, Catalog.spareKey(oldMap)) == null) {
+      return List.of();
+    }
+    MapRoads old = MapRoads.of(view, oldMap);
+    BiPredicate<Long, Long> isLost = (from, to) -> !served.has(from, to) && old.has(from, to);
+    List<SideRoad> lost = new ArrayList<>();
+    List<Long> level = List.of(old.catalog().root());
+    while (!level.isEmpty()) {
+      List<Long> below = new ArrayList<>();
+      for (List<Long> some : level.stream().gather(Gatherers.windowFixed(CELLS_AT_ONCE)).toList()) {
+        long[] cells = some.stream().mapToLong(it -> it).toArray();
+        old.tables().prefetchCells(cells);
+        old.tables().prefetch(Annotations.class, Arrays.stream(cells).map(Names::key).toArray());
+        for (long cell : cells) {
+          try {
+            Shape shape = old.tables().shape(cell);
+            Arrays.stream(shape.children().cells()).forEach(below::add);
+            roads(EdgeCopies.of(old.tables(), new long[] {cell})).stream()
+                .filter(it -> isLost.test(it.from(), it.to()))
+                .forEach(lost::add);
+          } catch (MissingRowException | NotLoadedException _) {
+            // A loss of data has taken the cell, and its traffic with it.
+          }
+        }
+      }
+      level = below;
+    }
+    return lost;
+  }
+
+  private static List<SideRoad> roads(EdgeCopies edges) {
+    Map<Long, SideRoad> roads = new LinkedHashMap<>();
+    for (Row row : edges.weights()) {
+      roads.put(id(row), new SideRoad(row.from(), row.to(), row.weight(), false, row.stamp()));
+    }
+    for (Row row : edges.stops()) {
+      roads.computeIfPresent(id(row), (_, it) -> it.withSpeed(TrafficRow.CLOSED, row.stamp()));
+    }
+    for (Row row : edges.closures()) {
+      roads.computeIfPresent(id(row), (_, it) -> it.withWeight(TrafficRow.CLOSED));
+    }
+    return List.copyOf(roads.values());
+  }
+
+  private static long id(Row row) {
+    return SideRoad.idOf(row.from(), row.to());
+  }
+
+  private void send(
+      long map,
+      boolean gives,
+      List<SideRoad> roads,
+      Function<List<SideRoad>, List<Change>> changes) {
+    int first = 0;
+    do {
+      int end = Math.min(roads.size(), first + ROADS_IN_A_PART);
+      List<SideRoad> some = List.copyOf(roads.subList(first, end));
+      sender.accept(new SideMove(map, gives, some, changes.apply(some), end == roads.size()));
+      first = end;
+    } while (first < roads.size());
+  }
+}

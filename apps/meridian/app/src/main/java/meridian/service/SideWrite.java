@@ -1,0 +1,227 @@
+package meridian.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.MirrorView;
+import blackboard.web.HttpCall;
+import blackboard.web.HttpError;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import meridian.index.RoadIndex;
+import meridian.index.profile.MapRoads;
+import meridian.index.profile.SideMover;
+import meridian.index.traffic.EdgeCopies;
+import meridian.index.traffic.EdgeCopies.Row;
+import meridian.index.traffic.Segment;
+import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficRows;
+import meridian.index.traffic.TrafficRows.Taken;
+import meridian.rules.Change;
+import meridian.rules.SideRows;
+import meridian.rules.SideRows.SideRow;
+import meridian.rules.Steer;
+import meridian.service.Profiles.Member;
+
+/**
+ * Saves those of a request's rows whose roads only other profiles have. They too go to the car's
+ * space, so each road's rows have one order.
+ *
+ * @param reader judges the request against a map
+ * @param areSpeeds whether the rows are
+ * @param mayHideRoads whether even a row that the car takes may name a road that its map lacks
+ */
+record SideWrite(
+    SpaceLink car,
+    HttpCall call,
+    BiFunction<RoadIndex, TrafficRows, TrafficBatch> reader,
+    boolean areSpeeds,
+    boolean mayHideRoads) {
+  /** The rows that were saved, and their run. */
+  private record Side(List<Taken> rows, long run) {
+    static final Side NONE = new Side(List.of(), 0);
+  }
+
+  /** Gives the car's outcome, in which a row is rejected only if no profile has its road. */
+  CompletableFuture<Writer.Outcome> after(Writer.Outcome cars) {
+    if (cars.rejections().isEmpty() && !mayHideRoads) {
+      return completedFuture(cars);
+    }
+    return completedFuture(cars.run())
+        .thenComposeAsync(car.profiles::fedAt, call.executor())
+        .thenCompose(members ->
+            members.isEmpty()
+                ? completedFuture(cars)
+                : completedFuture(members)
+                    .thenComposeAsync(_ -> saveRest(members, cars), call.executor())
+                    .exceptionallyCompose(SideWrite::asUnfinished));
+  }
+
+  private CompletableFuture<Writer.Outcome> saveRest(List<Member> members, Writer.Outcome cars) {
+    IntPredicate isRejected = row -> cars.runs()[row] < 0;
+    return find(members, mayHideRoads ? _ -> true : isRejected, isRejected, cars.map())
+        .thenComposeAsync(rows -> save(rows, "\nside"), call.executor())
+        .thenApply(side -> joined(cars, side));
+  }
+
+  /**
+   * For a topic's reader, whose place moves with the car's rows. The others come first, so that no
+   * backup has that place without them.
+   */
+  CompletableFuture<Writer.Outcome> around(
+      FeedPlace place, Supplier<CompletableFuture<Writer.Outcome>> carsRows) {
+    return car.profiles
+        .fed()
+        .thenCompose(members ->
+            members.isEmpty()
+                ? carsRows.get().thenCompose(this::after)
+                : place
+                    .wasSaved(car.space())
+                    .thenCompose(wasSaved -> around(members, wasSaved, carsRows)));
+  }
+
+  private CompletableFuture<Writer.Outcome> around(
+      List<Member> members, boolean wasSaved, Supplier<CompletableFuture<Writer.Outcome>> rest) {
+    return car.mirror()
+        .latest()
+        .compute(view -> RoadIndex.of(view).catalog().map())
+        .thenComposeAsync(
+            map ->
+                find(members, _ -> true, _ -> false, map)
+                    .thenComposeAsync(
+                        rows ->
+                            wasSaved ? completedFuture(new Side(rows, 0)) : save(rows, "\nahead"),
+                        call.executor())
+                    .thenComposeAsync(
+                        side ->
+                            rest.get()
+                                .thenApply(cars -> joined(cars, side))
+                                .thenCompose(all ->
+                                    wasSaved || all.map() == map
+                                        ? completedFuture(all)
+                                        : after(all)),
+                        call.executor()),
+            call.executor());
+  }
+
+  /** The rows of roads that some profile has, and that the car has rejected or its map lacks. */
+  private CompletableFuture<List<Taken>> find(
+      List<Member> members, IntPredicate wanted, IntPredicate isRejected, long map) {
+    return Profiles.all(members.stream().map(it -> judge(it.link(), wanted)).toList())
+        .thenComposeAsync(
+            found -> car.mirror().latest().compute(view -> lacking(view, map, found, isRejected)),
+            call.executor());
+  }
+
+  private static List<Taken> lacking(
+      MirrorView view, long map, List<List<Taken>> found, IntPredicate isRejected) {
+    MapRoads cars = MapRoads.of(view, map);
+    return found.stream()
+        .flatMap(List::stream)
+        .filter(it -> isRejected.test(it.row()) || !cars.has(it.road().from(), it.road().to()))
+        .distinct()
+        .sorted(Comparator.comparingInt(Taken::row))
+        .toList();
+  }
+
+  /** The empty write settles which of the profile's maps is the judge, for any repeat too. */
+  private CompletableFuture<List<Taken>> judge(SpaceLink profile, IntPredicate wanted) {
+    var last = new AtomicReference<List<Taken>>(List.of());
+    Writer.Translator judging =
+        (index, left) -> {
+          List<Taken> taken = new ArrayList<>();
+          var _ = reader.apply(index, index.rows(wanted).telling(taken::add));
+          last.set(taken);
+          return TrafficBatch.ofTuples(1, left, _ -> Steer.NOTHING);
+        };
+    return profile
+        .write(call, Traffic.isLarge(call), judging, AsyncSpace::write)
+        .thenApply(_ -> last.get());
+  }
+
+  private CompletableFuture<Side> save(List<Taken> rows, String keySuffix) {
+    if (rows.isEmpty()) {
+      return completedFuture(Side.NONE);
+    }
+    var hasChanges = new AtomicBoolean();
+    var translator =
+        new Writer.Translator() {
+          @Override
+          public TrafficBatch translate(RoadIndex index, IntPredicate left) {
+            SideRows tuple = tuple(rows, index);
+            hasChanges.set(!tuple.changes().isEmpty());
+            return TrafficBatch.ofTuples(1, left, _ -> tuple);
+          }
+
+          @Override
+          public boolean mayWrite(MirrorView view) {
+            return SideMover.hasTaken(view);
+          }
+        };
+    Writer.Saver saver =
+        SentAt.bound(call, (space, tuples) -> car.timedWrites.save(call, space, tuples));
+    return car.write(call, keySuffix, Traffic.isLarge(call), translator, saver)
+        // Changes reach their cells only in their run, where a later request could pass them.
+        .thenCompose(saved ->
+            car.mirror()
+                .atLeast(hasChanges.get() ? saved.run() : 0, Writer.PATIENCE)
+                .thenApply(_ -> new Side(rows, saved.run())));
+  }
+
+  private SideRows tuple(List<Taken> rows, RoadIndex index) {
+    Map<Boolean, List<Row>> byPlace =
+        rows.stream()
+            .map(Taken::road)
+            .collect(Collectors.partitioningBy(it -> isLoaded(index, it)));
+    return new SideRows(
+        index.catalog().map(),
+        areSpeeds,
+        byPlace.getOrDefault(false, List.of()).stream()
+            .map(it -> new SideRow(it.from(), it.to(), it.weight(), it.stamp()))
+            .toList(),
+        EdgeCopies.changes(byPlace.getOrDefault(true, List.of()), areSpeeds, index).stream()
+            .map(Change.class::cast)
+            .toList());
+  }
+
+  private static boolean isLoaded(RoadIndex index, Row row) {
+    Segment segment = index.segment(row.from(), row.to());
+    return segment != null && segment.loaded();
+  }
+
+  private static Writer.Outcome joined(Writer.Outcome cars, Side side) {
+    long[] runs = cars.runs().clone();
+    long run = side.run == 0 ? cars.run() : side.run;
+    var saved = new BitSet();
+    for (Taken one : side.rows) {
+      runs[one.row()] = Math.max(runs[one.row()], run);
+      saved.set(one.row() + 1);
+    }
+    var rejections = cars.rejections().stream().filter(it -> !saved.get(it.row())).toList();
+    return new Writer.Outcome(
+        runs, rejections, cars.warnings(), Math.max(run, cars.run()), cars.map());
+  }
+
+  /** A refusal would say that nothing was applied, so it becomes a reason to try again. */
+  private static CompletableFuture<Writer.Outcome> asUnfinished(Throwable failure) {
+    HttpError error =
+        failure.getCause() instanceof HttpError own ? own : Service.translate(failure);
+    return failedFuture(
+        error == null || error.mayPass()
+            ? failure
+            : HttpError.unavailable(
+                "the rows for the car's roads are saved, but not those for other profiles': "
+                    + error.getMessage()));
+  }
+}
