@@ -15,7 +15,9 @@ The car's space lists the others, in one new table that no rule reads. The car i
 
 The car is now `car.json`. A hash of every segment, weight, copy, street and line of the report is the same before and after, on Andorra, Monaco and Utrecht.
 
-## One feed
+## One feed, first written to every space
+
+This design is gone. [The next section](#one-home-for-the-feed) has the one that replaced it.
 
 | Option | Verdict |
 |---|---|
@@ -45,7 +47,44 @@ A road that only trucks have keeps its rows only in their spaces, so a new profi
 
 **The sweep erased a closure.** A truck's road was closed, and a release then opened that road to cars. The car had no row for it, so the sweep took the truck's away. That was found by reading, and a test then showed it.
 Copying from the truck to the car at the release could undo a request that is between the two, and would race the sweep. So a service now spares whatever differs, or is closed for both, when it first sees a released map.
-That is a remainder and no cure: every fault of this kind comes from keeping one feed's state in several spaces, each with its own order. One space that holds the rows of all roads, and that the profiles follow, would end them. It was not built.
+That is a remainder and no cure: every fault of this kind comes from keeping one feed's state in several spaces, each with its own order. One space that holds the rows of all roads, and that the profiles follow, would end them.
+
+## One home for the feed
+
+After [five wrong answers](bugs/profiles-disagree-on-traffic.md) I went back to the option that I had rejected first. Two of its three objections were wrong: it needs no leader, and roads that only trucks have can live in the car's space. The third holds, and is measured below.
+The last commit with the sweep is "Accept a mend's marks only behind its token".
+
+**What holds the feed?**
+
+| Option | Verdict |
+|---|---|
+| A log of requests, which every space replays | A profile that is loaded later needs a state anyway, so that is two mechanisms. |
+| A ledger of all roads by their ids, of which the car too is a function | No release would touch it. But one task must write both ledger and cells to give them one order, so all traffic would pass one key. Switching that on under traffic changes the tuples of a repeated request. |
+| **The car's cells, and `SideRoad`s for the roads that it lacks** | The car's writes stay as they are, and a cluster without profiles reads and writes no new key. The price is that a release of the car's map moves roads between the two. |
+
+A side road repeats a cell's rules for speeds, times of observation and closures, in about 20 lines. The model test holds both to one model.
+
+**A copy holds outcomes only.** A profile gets a weight, a stop or nothing for each road. Expiry, `observed_at`, ways and the car's incidents are all decided in the car's space, so a profile has no timers, and no second clock can disagree. An incident for one profile is a closure over those, so the two never meet.
+
+**How does an old copy not land on a new one?**
+
+| Option | Verdict |
+|---|---|
+| Stamp each edge with the car's run | It costs 8 bytes an edge, and "complete through run N" still needs a record of its own. |
+| Apply a copy if its run is later than the recorded one | Wrong for differences. A road is closed in run 5 and opened in run 6. The copy of run 6, made against run 4, is empty, and lands after that of run 5. |
+| **Apply it only to the very state that it was made against** | One task compares a token, records the car's run, and emits the rows. A late, repeated or rival copy does nothing. |
+
+The same case is why even an empty copy is written. It is also why only one copy can be under way. A start, a gap, a restore and a release of either map need no code of their own, beyond comparing all cells where it is otherwise only those that changed. To save work, the service that copied last goes on, and the others step in when it is 0.3 s late. No answer depends on that time.
+
+**A release of the car's map.** The switch freezes the old cells and, since their writes name a map, the side roads. So any service or loader can read both and send the same parts. Writers learn of the new map from the very view that says whether the move has ended, and so wait for it with no notice and no clock.
+The move has two steps, because the car needs only the first, which reads the side roads. The second reads the whole old map. I first let `stale=ok` lookups through meanwhile. But their run would be later than that of a row which they lack, so they wait too.
+
+**Which rows are accepted?** A row is rejected only if no profile has its road, and a repeat must get the same verdict even if a profile was loaded or released in between. So the notice of 32 runs stays, and each profile judges under the request's key, by an empty write. Only requests with rejected rows, ways or `add=true` pay for that.
+A topic's reader saves its side roads first. Its place moves with the car's rows, and a backup between the two would otherwise have the place without them.
+
+**What was lost.** A reply no longer has `profile_runs`, since a profile's run is not known when the car has saved the rows.
+
+## Top speeds
 
 A truck's live speed is capped at its top speed. Never letting traffic beat the map's own speed would also respect `maxspeed:hgv`, but the map's speeds are cautious, and a van would then differ from a car on every free road.
 
@@ -53,7 +92,11 @@ A truck's live speed is capped at its top speed. Never letting traffic beat the 
 
 `scripts/check-routes.py --profile truck` reads the tags by itself. None of 2,000 truck routes on each of the three maps breaks one. Its first run objected to one, for an `only_straight_on` into a one-way road that ends at the junction; the loader reports such a relation and leaves it out, and the script now does too. A tester then found four forms that neither had known: `oneway:motorcar`, `maxheight:lanes`, `maxweight:goods` and `hgv_articulated`.
 
-On three real nodes with two services, four feeds sent 163,000 rows and incidents to Utrecht while a van was loaded. A node and a service were killed as it joined the feed. Car, truck and van all ended with exactly the 21,576 changed edges that the feeds had sent.
+`SharedFeedTest` runs the real rules and services against a model of roads with one order. It mixes overlapping requests, late repeats, releases of both maps whose loader leaves the move to others, a second profile, new services, and copies and moves that come late and often.
+
+`tools/profiles-storm.py` looks each row up for every profile right after its reply, on three nodes and three services. In 3 minutes, with 7 kills, 17 pauses, 7 releases and a van's load, none of 3,750 lookups was wrong.
+
+With the first design, on three real nodes with two services, four feeds sent 163,000 rows and incidents to Utrecht while a van was loaded. A node and a service were killed as it joined the feed. Car, truck and van all ended with exactly the 21,576 changed edges that the feeds had sent.
 
 Lengths were compared on 400 trips between buildings on each map. GraphHopper 11 had its stock models, with the truck's sizes changed to ours. OSRM had its stock profiles, and for the truck its car with our sizes and `hgv`. Cells are the share within 10% of each other, and the median ratio.
 
@@ -77,4 +120,4 @@ On Utrecht, three nodes of four partitions a profile, one service and one client
 | Bike | 119,662 | 19.3 s | 12 MiB | 0.96 to 1.07 ms |
 | Foot | 132,338 | 19.0 s | 13 MiB | 0.97 to 1.23 ms |
 
-A request of 20 speeds was acknowledged in 4.2 to 6.5 ms at the median with the car alone, in 4.5 to 5.1 ms once bike and foot were loaded, and in 6.0 to 6.6 ms with the truck too. The service was still warming up in the first batches. Without profiles, a write costs one more read of a cached key; I did not time the main job for that.
+With the first design, a request of 20 speeds was acknowledged in 4.2 to 6.5 ms at the median with the car alone, in 4.5 to 5.1 ms once bike and foot were loaded, and in 6.0 to 6.6 ms with the truck too. The service was still warming up in the first batches. Without profiles, a write costs one more read of a cached key; I did not time the main job for that.

@@ -175,3 +175,11 @@ It read every line that had been changed or removed in a test since the fourth r
 - The audit's sample record gained the followed bank and the rows that expire, each from a run of its own. The line that says that such a workload finished was added afterwards.
 - `ManualTest` expects the rule of the new example on parts.
 - The audit's sample record gained the profiles and the tuples in doubt. Its followed bank was recorded anew, since that workload now has a standby and is protected. `backup-instant` judges as before, and its doctored records are the same.
+
+## Changed with the feed's one home, and not yet read by another
+
+| Test | Change |
+|---|---|
+| `SharedTrafficTest`, and two cases of `ProfilesTest` about mends | Deleted with the code that they tested. `SharedFeedTest` replaces them, and waits for no agreement. |
+| `ProfilesTest` | A road that the car gains is checked at once, for the car too, and again when the car loses it. A lookup that took its `min_run` from `profile_runs` is now a fresh one, since replies lack that field. |
+| `OpenRecordsTest` | A mend's marks are no longer among what a writer may send. |

@@ -7,10 +7,7 @@ import blackboard.client.MirrorView;
 import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import meridian.index.MissingRowException;
-import meridian.index.NotLoadedException;
 import meridian.index.profile.FeedCopier;
 import meridian.rules.FeedCopy.Copied;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +71,8 @@ final class Follower implements AutoCloseable {
       while (!closed) {
         try {
           step();
-        } catch (BlackboardException
-            | CompletionException
-            | ExecutionException
-            | HttpError
-            | NotLoadedException
-            | MissingRowException e) {
+        } catch (RuntimeException | ExecutionException e) {
+          // A space is out of reach or damaged. Lookups that wait in vain are told why.
           trouble = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
           Thread.sleep(LOOK_INTERVAL);
         }

@@ -27,8 +27,6 @@ import meridian.index.profile.SideMover;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
-import meridian.rules.SideMove;
-import meridian.rules.SideRoad;
 
 /**
  * The service's hold on the profiles beside the car. Each has a space and a {@link SpaceLink} of
@@ -264,7 +262,7 @@ final class Profiles implements AutoCloseable {
     car.useShareOfCache((double) cars / edgeCount);
     rows.forEach(row -> link(row).useShareOfCache((double) row.edgeCount() / edgeCount));
     List<ProfileRow> fed = rows.stream().filter(ProfileRow::isFed).toList();
-    boolean hasState = view.get(SideMove.SideState.class, SideRoad.KEY) != null;
+    boolean hasState = SideMover.stateIn(view) != null;
     mayHaveSideRoads = hasState || !fed.isEmpty();
     if (hasState ? !SideMover.hasTaken(view) : !fed.isEmpty()) moveSideRoads(fed);
     return true;

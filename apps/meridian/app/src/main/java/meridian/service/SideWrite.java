@@ -121,7 +121,7 @@ record SideWrite(
     return Profiles.all(members.stream().map(it -> judge(it.link(), wanted)).toList())
         .thenComposeAsync(
             found -> car.mirror().latest().compute(view -> lacking(view, map, found, isRejected)),
-            call.executor());
+            Traffic.isLarge(call) ? Thread::startVirtualThread : call.executor());
   }
 
   private static List<Taken> lacking(

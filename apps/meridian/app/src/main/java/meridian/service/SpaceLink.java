@@ -600,7 +600,10 @@ final class SpaceLink implements AutoCloseable {
     Duration forEachFetch =
         Duration.ofMillis(Math.max(wanted.patience().toMillis(), LEAST_FETCH_MILLIS));
     if (wanted.takesAnyRun()) {
-      return CompletableFuture.completedFuture(latest().within(forEachFetch));
+      MirrorView latest = latest();
+      if (isKnownComplete(latest)) {
+        return CompletableFuture.completedFuture(latest.within(forEachFetch));
+      }
     }
     CompletableFuture<MirrorView> own =
         withSharedTraffic(call, wanted, wanted.awaited(call, mirror));
@@ -608,18 +611,34 @@ final class SpaceLink implements AutoCloseable {
         .thenApply(view -> view.within(forEachFetch));
   }
 
-  /** Acknowledged rows reach a profile after the car, and the car's new roads after a release. */
-  private CompletableFuture<MirrorView> withSharedTraffic(
+  /**
+   * That view or a later one. Acknowledged rows reach a profile after the car, and a released map's
+   * new roads get their traffic just after its switch.
+   */
+  CompletableFuture<MirrorView> withSharedTraffic(
       HttpCall call, Freshness wanted, CompletableFuture<MirrorView> least) {
     Follower copies = feed;
-    if (wanted.stale() || (copies == null && !mayMoveTraffic())) {
+    if (copies == null && !mayMoveTraffic()) {
       return least;
     }
     long endNanos = System.nanoTime() + wanted.patience().toNanos();
     return call.whileConnected(
-        copies != null
+        copies != null && !wanted.stale()
             ? copies.fresh(least, wanted.patience())
-            : least.thenCompose(view -> once(view, SideMover::hasGiven, endNanos)));
+            : least.thenCompose(view -> once(view, this::isComplete, endNanos)));
+  }
+
+  private boolean isComplete(MirrorView view) {
+    return isCar() ? SideMover.hasGiven(view) : FeedCopier.isComplete(view);
+  }
+
+  /** It never waits. */
+  private boolean isKnownComplete(MirrorView view) {
+    if (feed == null && !mayMoveTraffic()) {
+      return true;
+    }
+    CompletableFuture<Boolean> verdict = view.compute(this::isComplete);
+    return verdict.state() == Future.State.SUCCESS && verdict.resultNow();
   }
 
   private boolean mayMoveTraffic() {
@@ -641,15 +660,13 @@ final class SpaceLink implements AutoCloseable {
         });
   }
 
-  /** The latest view, unless it is of a new map that lacks some traffic which the other has. */
   private MirrorView latestFor(MirrorView due) {
-    MirrorView latest = latest().within(due.patience());
-    if (feed == null && !mayMoveTraffic()) {
-      return latest;
-    }
-    CompletableFuture<Boolean> isComplete =
-        latest.compute(isCar() ? SideMover::hasGiven : FeedCopier::isComplete);
-    return isComplete.state() == Future.State.SUCCESS && isComplete.resultNow() ? latest : due;
+    return newer(latest().within(due.patience()), due);
+  }
+
+  /** The later view, unless it is of a new map that still lacks some traffic. */
+  MirrorView newer(MirrorView later, MirrorView due) {
+    return isKnownComplete(later) ? later : due;
   }
 
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */

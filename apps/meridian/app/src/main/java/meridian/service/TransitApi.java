@@ -95,26 +95,44 @@ final class TransitApi implements AutoCloseable {
     return roads.admit(
         call,
         () -> {
-          CompletableFuture<?> ready =
-              needsTraffic && !wanted.stale()
-                  ? call.whileConnected(roads.mirror().fresh(wanted.patience()))
-                  : CompletableFuture.completedFuture(true);
+          CompletableFuture<Optional<MirrorView>> traffic =
+              needsTraffic && !(wanted.stale() && roads.trouble().isPresent())
+                  ? traffic(call, wanted).thenApply(Optional::of)
+                  : CompletableFuture.completedFuture(Optional.empty());
+          CompletableFuture<?> ready = traffic;
           if (isLarge)
             ready = ready.thenCompose(_ -> call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE));
           return ready
               .thenCompose(_ -> link.at(call, wanted))
-              .thenComposeAsync(served -> search(call, served.live(), body), searches);
+              .thenComposeAsync(
+                  served -> search(call, served.live(), traffic.join(), body), searches);
         });
   }
 
+  private CompletableFuture<MirrorView> traffic(HttpCall call, Freshness wanted) {
+    return roads.withSharedTraffic(
+        call,
+        wanted,
+        wanted.stale()
+            ? CompletableFuture.completedFuture(roads.mirror().latest())
+            : call.whileConnected(roads.mirror().fresh(wanted.patience())));
+  }
+
   private CompletableFuture<Response> search(
-      HttpCall call, Live live, Function<Surroundings, Response> body) {
+      HttpCall call, Live live, Optional<MirrorView> due, Function<Surroundings, Response> body) {
     if (call.isGivenUp()) throw HttpError.unavailable("the client hung up");
     if (roads.trouble().isPresent()) return body.apply(Surroundings.withoutMap(live)).now();
     MirrorView latest = roads.mirror().latest();
     CompletableFuture<Optional<Profiles.Member>> foot = roads.profiles.foot(latest);
     Function<Optional<Profiles.Member>, CompletableFuture<Response>> search =
-        found -> search(live, roads.mirror().latest(), found.map(it -> it.link().latest()), body);
+        found -> {
+          MirrorView now = roads.mirror().latest();
+          return search(
+              live,
+              due.map(it -> roads.newer(now, it)).orElse(now),
+              found.map(it -> it.link().latest()),
+              body);
+        };
     return foot.isDone() ? foot.thenCompose(search) : foot.thenComposeAsync(search, searches);
   }
 

@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 @Timeout(300)
 class SharedFeedTest {
   private static final int ROADS = 12;
-  private static final int STEPS = 120;
+  private static final int STEPS = 48;
   private static final long FIRST_SECOND = 1_700_000_000;
   private static final Map<String, ProfileFile> FILES =
       Map.of(
@@ -86,18 +86,23 @@ class SharedFeedTest {
     millisAtTen = rig.ok("GET /v1/traffic", "").at("/rows/0/2").asInt();
     road(0).weight = millisAtTen;
     for (int step = 0; step < STEPS; step++) {
-      switch (step % 12) {
-        case 2 -> load(step < 40 || random.nextBoolean() ? "truck" : "van", partitions);
-        case 8 -> load("car", partitions);
+      switch (step % 8) {
+        case 1 -> load(step < 16 || random.nextBoolean() ? "truck" : "van", partitions);
+        case 3, 6 -> load("car", partitions);
         case 5 -> replaceAService();
         default -> overlap();
       }
-      for (int i = 0; i < 6; i++) {
+      if (random.nextBoolean()) check(step);
+      for (int i = 0; i < 10; i++) {
         act();
       }
-      for (String profile : maps.keySet()) {
-        assertThat(listed(profile)).as("%s in step %d", profile, step).isEqualTo(modelled(profile));
-      }
+      check(step);
+    }
+  }
+
+  private void check(int step) {
+    for (String profile : maps.keySet()) {
+      assertThat(listed(profile)).as("%s in step %d", profile, step).isEqualTo(modelled(profile));
     }
   }
 

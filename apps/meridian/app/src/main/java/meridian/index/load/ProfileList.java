@@ -24,7 +24,6 @@ import meridian.index.release.Release;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
 import meridian.rules.SideMove;
-import meridian.rules.SideRoad;
 import meridian.rules.Steer;
 
 /**
@@ -169,17 +168,24 @@ public final class ProfileList {
         if (find(profile).filter(ProfileRow::isFed).isEmpty()) {
           throw new BadInputException("another load of the profile " + profile + " has begun");
         }
-        if (!copier.copy()) settleSideRoads();
+        if (!copier.copy() && !settleSideRoads()) {
+          throw new BadInputException(
+              "a task of the car's has failed; 'blackboard parked' says why");
+        }
       }
     }
   }
 
-  /** Comes before and after a release of the car's map. It does nothing without profiles. */
-  public void settleSideRoads() {
-    Space car = open(carSpace).filter(it -> MeridianSpace.has(it, SideMove.class)).orElse(null);
-    if (car != null && car.read(Match.of(SideMove.SideState.class).at(SideRoad.KEY)).isPresent()) {
-      SideMover.settle(car, this::fedSpaces, part -> car.write(part));
+  /**
+   * Comes before and after a release of the car's map, and does nothing without profiles. It
+   * returns false if a failed task holds the traffic up.
+   */
+  public boolean settleSideRoads() {
+    if (rows().stream().noneMatch(ProfileRow::isFed) || carMap().isEmpty()) {
+      return true;
     }
+    Space car = require(carSpace);
+    return SideMover.settle(car, this::fedSpaces, part -> car.write(part));
   }
 
   private List<Space> fedSpaces() {

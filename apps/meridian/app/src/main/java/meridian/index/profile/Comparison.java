@@ -200,7 +200,9 @@ final class Comparison {
             .map(it -> ((Change) it).packed())
             .toList();
     long run = carsView.version();
-    long earlier = basis.equals(before.basis()) ? before.through() : -1;
+    boolean goesOn =
+        basis.home().equals(before.basis().home()) && basis.map() == before.basis().map();
+    long earlier = goesOn ? before.through() : -1;
     long[] ends = blocked.stream().flatMapToLong(it -> LongStream.of(it.from, it.to)).toArray();
     long next = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     sender.accept(

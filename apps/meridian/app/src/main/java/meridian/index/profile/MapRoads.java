@@ -4,6 +4,7 @@ import blackboard.client.MirrorView;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import meridian.graph.TrafficRow;
+import meridian.index.MissingRowException;
 import meridian.index.Nodes;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
@@ -11,6 +12,7 @@ import meridian.index.Tables;
 import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;
 import meridian.rules.EdgeState;
+import meridian.rules.SideRoad;
 import org.jspecify.annotations.Nullable;
 
 /** One map's loaded roads at one run, by the ids of their ends. */
@@ -41,6 +43,15 @@ public record MapRoads(Nodes nodes) {
 
   public boolean has(long from, long to) {
     return find(from, to) != null;
+  }
+
+  /** As {@link #has}, in a map from which an accepted loss may have taken the rows that tell. */
+  boolean has(SideRoad road, boolean ifLost) {
+    try {
+      return has(road.from(), road.to());
+    } catch (MissingRowException _) {
+      return ifLost;
+    }
   }
 
   @Nullable Segment find(long from, long to) {

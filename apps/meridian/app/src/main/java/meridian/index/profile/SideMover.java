@@ -9,9 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,7 +17,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import meridian.graph.TrafficRow;
 import meridian.index.MissingRowException;
-import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
 import meridian.index.traffic.EdgeCopies;
 import meridian.index.traffic.EdgeCopies.Row;
@@ -27,6 +24,7 @@ import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Names;
+import meridian.rules.ProfileRow;
 import meridian.rules.Shape;
 import meridian.rules.SideMove;
 import meridian.rules.SideMove.SideState;
@@ -47,11 +45,9 @@ public final class SideMover {
   private static final int ROADS_IN_A_PART = 10_000;
   private static final int CELLS_AT_ONCE = 500;
 
-  private final Mirror cars;
   private final Consumer<SideMove> sender;
 
-  private SideMover(Mirror cars, Consumer<SideMove> sender) {
-    this.cars = cars;
+  private SideMover(Consumer<SideMove> sender) {
     this.sender = sender;
   }
 
@@ -68,54 +64,60 @@ public final class SideMover {
   }
 
   /**
-   * Returns when nothing is left to move.
+   * Returns true when nothing is left to move, or false if a step has had no effect, as behind a
+   * parked task.
    *
    * @param profiles the spaces of those that share the car's traffic
    */
-  public static void settle(Space car, Supplier<List<Space>> profiles, Consumer<SideMove> sender) {
+  public static boolean settle(
+      Space car, Supplier<List<Space>> profiles, Consumer<SideMove> sender) {
     try (Mirror cars = car.mirror(CACHE_BYTES, TABLES)) {
-      var mover = new SideMover(cars, sender);
-      while (!mover.step(profiles)) {
-        // A release that has overtaken this one leaves more to do.
+      var mover = new SideMover(sender);
+      List<?> before = List.of();
+      while (true) {
+        MirrorView view = cars.fresh(PATIENCE).join();
+        SideState state = stateIn(view);
+        if (state != null && hasTaken(view)) {
+          return true;
+        }
+        List<?> now = Arrays.asList(state, RoadIndex.of(view).catalog().map());
+        if (now.equals(before)) {
+          return false;
+        }
+        before = now;
+        mover.step(view, state, profiles);
       }
     }
   }
 
-  private boolean step(Supplier<List<Space>> profiles) {
-    MirrorView view = cars.fresh(PATIENCE).join();
+  private void step(MirrorView view, @Nullable SideState state, Supplier<List<Space>> profiles) {
     var ended = new CompletableFuture<Boolean>();
     var _ = view.keep(ended);
     try {
-      SideState state = stateIn(view);
       if (state == null) {
         sender.accept(SideMove.BEGINNING);
-      } else if (!hasGiven(view)) {
-        give(view);
-      } else if (!hasTaken(view)) {
-        take(view, state.taken(), profiles.get());
+      } else if (hasGiven(view)) {
+        take(view, state.taken(), profiles);
       } else {
-        return true;
+        give(view);
       }
     } finally {
       ended.complete(true);
     }
-    // A parked part would hold up its step for good.
-    MirrorView after = cars.fresh(PATIENCE).join();
-    if (!hasTaken(after) && Objects.equals(stateIn(after), stateIn(view))) {
-      RoadIndex.of(after).refuseIfDamaged();
-    }
-    return false;
   }
 
-  private static @Nullable SideState stateIn(MirrorView view) {
-    return view.get(SideState.class, SideRoad.KEY);
+  /** Null in a space that has never shared its traffic. One without profiles reads no other key. */
+  public static @Nullable SideState stateIn(MirrorView car) {
+    return car.at(ProfileRow.class, Catalog.KEY).isEmpty()
+        ? null
+        : car.get(SideState.class, SideRoad.KEY);
   }
 
   private void give(MirrorView view) {
     MapRoads served = MapRoads.served(view);
     List<SideRoad> gained = new ArrayList<>();
     for (SideRoad road : view.at(SideRoad.class, SideRoad.KEY)) {
-      if (served.has(road.from(), road.to())) gained.add(road);
+      if (served.has(road, false)) gained.add(road);
     }
     send(served.catalog().map(), true, gained, some -> changes(some, RoadIndex.of(view)));
   }
@@ -136,25 +138,26 @@ public final class SideMover {
   }
 
   /** What no profile has is only a leftover of the release. */
-  private void take(MirrorView view, long oldMap, List<Space> profiles) {
+  private void take(MirrorView view, long oldMap, Supplier<List<Space>> profiles) {
     MapRoads served = MapRoads.served(view);
     List<SideRoad> lost = lost(view, oldMap, served);
     List<SideRoad> kept = new ArrayList<>();
-    for (Space profile : profiles) {
+    for (Space profile : lost.isEmpty() ? List.<Space>of() : profiles.get()) {
       try (Mirror mirror = profile.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
         List<SideRoad> had =
-            mirror
-                .fresh(PATIENCE)
-                .thenCompose(it -> it.compute(own -> within(MapRoads.served(own), lost)))
-                .join();
+            mirror.fresh(PATIENCE).thenCompose(it -> it.compute(own -> within(own, lost))).join();
         kept.addAll(had);
       }
     }
     send(served.catalog().map(), false, kept.stream().distinct().toList(), _ -> List.of());
   }
 
-  private static List<SideRoad> within(MapRoads map, List<SideRoad> roads) {
-    return roads.stream().filter(it -> map.has(it.from(), it.to())).toList();
+  private static List<SideRoad> within(MirrorView own, List<SideRoad> roads) {
+    if (own.get(Catalog.class, Catalog.KEY) == null) {
+      return roads;
+    }
+    MapRoads map = MapRoads.served(own);
+    return roads.stream().filter(it -> map.has(it, true)).toList();
   }
 
   private static List<SideRoad> lost(MirrorView view, long oldMap, MapRoads served) {
@@ -162,7 +165,6 @@ public final class SideMover {
       return List.of();
     }
     MapRoads old = MapRoads.of(view, oldMap);
-    BiPredicate<Long, Long> isLost = (from, to) -> !served.has(from, to) && old.has(from, to);
     List<SideRoad> lost = new ArrayList<>();
     List<Long> level = List.of(old.catalog().root());
     while (!level.isEmpty()) {
@@ -176,9 +178,9 @@ public final class SideMover {
             Shape shape = old.tables().shape(cell);
             Arrays.stream(shape.children().cells()).forEach(below::add);
             roads(EdgeCopies.of(old.tables(), new long[] {cell})).stream()
-                .filter(it -> isLost.test(it.from(), it.to()))
+                .filter(it -> !served.has(it, true) && old.has(it, false))
                 .forEach(lost::add);
-          } catch (MissingRowException | NotLoadedException _) {
+          } catch (MissingRowException _) {
             // A loss of data has taken the cell, and its traffic with it.
           }
         }
