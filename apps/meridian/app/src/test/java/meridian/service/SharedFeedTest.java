@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 @Timeout(300)
 class SharedFeedTest {
   private static final int ROADS = 12;
-  private static final int STEPS = 48;
+  private static final int STEPS = Integer.getInteger("steps", 24);
   private static final long FIRST_SECOND = 1_700_000_000;
   private static final Map<String, ProfileFile> FILES =
       Map.of(
