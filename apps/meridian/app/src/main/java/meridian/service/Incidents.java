@@ -25,7 +25,8 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
-import meridian.index.profile.MapRoads;
+import meridian.index.RoadIndex;
+import meridian.index.traffic.Segment;
 import meridian.index.traffic.TrafficBatch;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
@@ -69,9 +70,16 @@ final class Incidents {
   private Writer.Translator beginning(HttpCall call, String name, IntPredicate excused) {
     return (index, wanted) -> {
       var asked = IncidentRequest.of(call.body());
+      // A retired map is only asked for a first attempt, which another profile may have excused.
+      boolean isRetired = index.isMap() && index.catalog().key() != Catalog.KEY;
       return index
           .rows(wanted)
-          .incident(idOf(call, name), name, asked.ends(), endMillis(asked.ttlSeconds()), excused);
+          .incident(
+              idOf(call, name),
+              name,
+              asked.ends(),
+              endMillis(asked.ttlSeconds()),
+              isRetired ? _ -> true : excused);
     };
   }
 
@@ -83,8 +91,13 @@ final class Incidents {
     }
     return link.profiles
         .fed()
-        .thenCompose(
-            members -> Profiles.all(members.stream().map(it -> edgesOf(it, call)).toList()))
+        .thenComposeAsync(
+            members ->
+                Profiles.all(
+                    members.stream()
+                        .map(it -> it.judge(call, index -> edgesIn(index, call)))
+                        .toList()),
+            call.executor())
         .thenComposeAsync(
             known ->
                 known.isEmpty()
@@ -96,25 +109,14 @@ final class Incidents {
             call.executor());
   }
 
-  private static CompletableFuture<BitSet> edgesOf(Profiles.Member member, HttpCall call) {
-    return member
-        .link()
-        .mirror()
-        .fresh(Writer.PATIENCE)
-        .thenCompose(_ ->
-            member
-                .link()
-                .prepareWrites(
-                    call,
-                    view -> {
-                      long[] ends = IncidentRequest.of(call.body()).ends();
-                      MapRoads roads = MapRoads.served(view);
-                      var known = new BitSet();
-                      for (int i = 0; i < ends.length; i += 2) {
-                        known.set(i / 2, roads.has(ends[i], ends[i + 1]));
-                      }
-                      return known;
-                    }));
+  private static BitSet edgesIn(RoadIndex index, HttpCall call) {
+    long[] ends = IncidentRequest.of(call.body()).ends();
+    var known = new BitSet();
+    for (int i = 0; i < ends.length; i += 2) {
+      Segment segment = index.segment(ends[i], ends[i + 1]);
+      known.set(i / 2, segment != null && segment.loaded());
+    }
+    return known;
   }
 
   /** Ending an unknown incident succeeds, since it may just have ended by itself. */

@@ -2,6 +2,7 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.Blackboard;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
@@ -17,16 +18,20 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.graph.Numbers;
 import meridian.index.MeridianSpace;
+import meridian.index.RoadIndex;
 import meridian.index.profile.SideMover;
+import meridian.index.traffic.TrafficBatch;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
+import meridian.rules.Steer;
 
 /**
  * The service's hold on the profiles beside the car. Each has a space and a {@link SpaceLink} of
@@ -51,7 +56,19 @@ final class Profiles implements AutoCloseable {
           Map.entry("pedestrian", Profile.FOOT));
 
   /** A profile whose space is open. */
-  record Member(ProfileRow row, SpaceLink link) {}
+  record Member(ProfileRow row, SpaceLink link) {
+    /** Asks its map about a request. An empty write settles which map, for any repeat too. */
+    <T> CompletableFuture<T> judge(HttpCall call, Function<RoadIndex, T> question) {
+      List<T> answers = new CopyOnWriteArrayList<>();
+      Writer.Translator judging =
+          (index, left) -> {
+            answers.add(question.apply(index));
+            return TrafficBatch.ofTuples(1, left, _ -> Steer.NOTHING);
+          };
+      return link.write(call, Traffic.isLarge(call), judging, AsyncSpace::write)
+          .thenApply(_ -> answers.getLast());
+    }
+  }
 
   private final Blackboard cluster;
   private final String carSpace;

@@ -3,7 +3,6 @@ package meridian.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -31,7 +29,6 @@ import meridian.index.traffic.TrafficRows.Taken;
 import meridian.rules.Change;
 import meridian.rules.SideRows;
 import meridian.rules.SideRows.SideRow;
-import meridian.rules.Steer;
 import meridian.service.Profiles.Member;
 
 /**
@@ -118,10 +115,17 @@ record SideWrite(
   /** The rows of roads that some profile has, and that the car has rejected or its map lacks. */
   private CompletableFuture<List<Taken>> find(
       List<Member> members, IntPredicate wanted, IntPredicate isRejected, long map) {
-    return Profiles.all(members.stream().map(it -> judge(it.link(), wanted)).toList())
+    return Profiles.all(
+            members.stream().map(it -> it.judge(call, index -> taken(index, wanted))).toList())
         .thenComposeAsync(
             found -> car.mirror().latest().compute(view -> lacking(view, map, found, isRejected)),
             Traffic.isLarge(call) ? Thread::startVirtualThread : call.executor());
+  }
+
+  private List<Taken> taken(RoadIndex index, IntPredicate wanted) {
+    List<Taken> taken = new ArrayList<>();
+    var _ = reader.apply(index, index.rows(wanted).telling(taken::add));
+    return taken;
   }
 
   private static List<Taken> lacking(
@@ -133,21 +137,6 @@ record SideWrite(
         .distinct()
         .sorted(Comparator.comparingInt(Taken::row))
         .toList();
-  }
-
-  /** The empty write settles which of the profile's maps is the judge, for any repeat too. */
-  private CompletableFuture<List<Taken>> judge(SpaceLink profile, IntPredicate wanted) {
-    var last = new AtomicReference<List<Taken>>(List.of());
-    Writer.Translator judging =
-        (index, left) -> {
-          List<Taken> taken = new ArrayList<>();
-          var _ = reader.apply(index, index.rows(wanted).telling(taken::add));
-          last.set(taken);
-          return TrafficBatch.ofTuples(1, left, _ -> Steer.NOTHING);
-        };
-    return profile
-        .write(call, Traffic.isLarge(call), judging, AsyncSpace::write)
-        .thenApply(_ -> last.get());
   }
 
   private CompletableFuture<Side> save(List<Taken> rows, String keySuffix) {

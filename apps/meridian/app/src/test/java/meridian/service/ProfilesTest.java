@@ -177,6 +177,21 @@ class ProfilesTest {
   }
 
   @Test
+  void aRepeatedIncidentOnTheTrucksRoadGetsItsFirstReplyAfterAnyRelease() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    String edges = "{\"edges\":[[1,5]]}";
+    JsonNode first = rig.ok("PUT /v1/incidents/works", edges, KEY, "once");
+    rig.ok("DELETE /v1/incidents/works", "");
+    MapText without = new MapText().node(1, 0, 0, "").node(3, 10, 0, "");
+    rig.load(TRUCK, without.way(1, "highway=primary", 1, 3).write(folder), _ -> {});
+    assertThat(rig.ok("PUT /v1/incidents/works", edges, KEY, "once")).isEqualTo(first);
+    MapText opened = town("").way(5, "highway=primary", 1, 5);
+    rig.loader(2, _ -> {}).load(opened.read(folder), List.of(), true);
+    assertThat(rig.ok("PUT /v1/incidents/works", edges, KEY, "once")).isEqualTo(first);
+    assertThat(rig.incidents()).isEmpty();
+  }
+
+  @Test
   void aTopicsRowsForTheTrucksRoadApplyOnce() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
     String space = MeridianSpace.lastingName(rig.node.client(), rig.space().spec());

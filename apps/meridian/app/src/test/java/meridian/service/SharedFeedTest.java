@@ -53,7 +53,7 @@ class SharedFeedTest {
     long observed;
   }
 
-  private record Request(String target, String body, String key) {}
+  private record Request(String target, String body, String key, JsonNode reply) {}
 
   @TempDir Path folder;
   private final FeedRig rig = new FeedRig(Embedded.start());
@@ -193,7 +193,9 @@ class SharedFeedTest {
       case 6 -> {
         if (!sent.isEmpty()) {
           Request old = sent.get(random.nextInt(sent.size()));
-          rig.ok(old.target, old.body, "Idempotency-Key", old.key);
+          assertThat(rig.ok(old.target, old.body, "Idempotency-Key", old.key))
+              .as("%s", old)
+              .isEqualTo(old.reply);
         }
       }
       default -> {
@@ -241,21 +243,23 @@ class SharedFeedTest {
   }
 
   private boolean post(String target, int road, String name, String value) {
-    var request = new Request(target, name + "," + value, "key-" + sent.size());
-    sent.add(request);
-    JsonNode reply = rig.ok(target, request.body, "Idempotency-Key", request.key);
-    assertThat(reply.path("rejected").isEmpty())
-        .as("%s: %s", request, reply)
-        .isEqualTo(isKnown(road));
+    JsonNode reply = send(target, name + "," + value);
+    assertThat(reply.path("rejected").isEmpty()).as("%s: %s", name, reply).isEqualTo(isKnown(road));
     return isKnown(road);
+  }
+
+  private JsonNode send(String target, String body) {
+    String key = "key-" + sent.size();
+    sent.add(new Request(target, body, key, rig.ok(target, body, "Idempotency-Key", key)));
+    return sent.getLast().reply;
   }
 
   private void changeIncident(String name, int road) {
     if (isKnown(road) && random.nextBoolean()) {
-      rig.ok("PUT /v1/incidents/" + name, "{\"edges\":[[" + ends(road) + "]]}");
+      send("PUT /v1/incidents/" + name, "{\"edges\":[[" + ends(road) + "]]}");
       incidents.put(name, road);
     } else {
-      rig.ok("DELETE /v1/incidents/" + name, "");
+      send("DELETE /v1/incidents/" + name, "");
       incidents.remove(name);
     }
   }
