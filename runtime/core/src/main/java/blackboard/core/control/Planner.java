@@ -31,8 +31,6 @@ import java.util.stream.Stream;
  */
 final class Planner {
   private static final int NOBODY = 0;
-  private static final ToIntFunction<Share> MOVES = share -> share.moves;
-  private static final ToIntFunction<Share> REPAIRS = share -> share.repairs;
 
   /** Says whether one node may take over another's replica of a group now. */
   interface Movable {
@@ -122,7 +120,7 @@ final class Planner {
       return;
     }
     boolean lacksOne = size < wanted || (unwanted != NOBODY && isLost(unwanted));
-    ToIntFunction<Share> turnsTaken = lacksOne ? REPAIRS : MOVES;
+    ToIntFunction<Share> turnsTaken = lacksOne ? Planner::repairs : Planner::moves;
     boolean mayStart = !placement.settled() || hasTurns(placement, turnsTaken);
     if (!mayStart || (unwanted == NOBODY && (size == wanted || !mayGrow))) {
       return;
@@ -182,7 +180,7 @@ final class Planner {
         .filter(node -> !origins.contains(node))
         .min(Comparator.comparing(node -> !tally.lacksCopy(group, tally.share(node))))
         .ifPresent(late ->
-            bestNewcomer(group, late, roomy, REPAIRS)
+            bestNewcomer(group, late, roomy, Planner::repairs)
                 .ifPresent(to -> tally.replace(group, late, to.id())));
   }
 
@@ -213,7 +211,7 @@ final class Planner {
                     && !room.isFullFor(group, to)
                     && (isRepair || room.staysWritable(group, to)))
             .toList();
-    Optional<Share> instead = bestNewcomer(group, from.id(), roomy, MOVES);
+    Optional<Share> instead = bestNewcomer(group, from.id(), roomy, Planner::moves);
     if (instead.isEmpty() && tally.lacksCopy(group, from)) {
       homeless.add(group);
       instead = wayBack(group);
@@ -253,6 +251,14 @@ final class Planner {
 
   private static int first(Placement placement, IntPredicate test) {
     return placement.replicas().stream().filter(test::test).findFirst().orElse(NOBODY);
+  }
+
+  private static int moves(Share node) {
+    return node.moves;
+  }
+
+  private static int repairs(Share node) {
+    return node.repairs;
   }
 
   private boolean hasTurns(Placement placement, ToIntFunction<Share> turnsTaken) {
@@ -324,7 +330,7 @@ final class Planner {
                   ReplicaSpread.overlap(others, to.member) < overlap && room.fitsWell(group, to))
               .toList();
       if (!better.isEmpty()) {
-        bestNewcomer(group, node, better, MOVES)
+        bestNewcomer(group, node, better, Planner::moves)
             .ifPresent(to -> tally.replace(group, node, to.id()));
         return;
       }
@@ -334,7 +340,7 @@ final class Planner {
   /** Whether a group is at full strength and may start a move that nothing forces on it. */
   private boolean isFree(Placement placement) {
     return placement.settled()
-        && hasTurns(placement, MOVES)
+        && hasTurns(placement, Planner::moves)
         && placement.replicas().stream()
             .allMatch(n -> ReplicaSpread.canTake(tally.share(n).member));
   }
