@@ -741,7 +741,6 @@ public final class RoadIndex {
   }
 
   /** A change that has failed, or was lost, would make answers wrong without a sign. */
-  /** Throws if tasks have failed or data has been lost. */
   public void refuseIfDamaged() {
     refuseIfDamaged(tables.parkedCount());
     if (tables.mayHaveLostData()) {
