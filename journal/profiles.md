@@ -82,6 +82,11 @@ The move has two steps, because the car needs only the first, which reads the si
 **Which rows are accepted?** A row is rejected only if no profile has its road, and a repeat must get the same verdict even if a profile was loaded or released in between. So the notice of 32 runs stays, and each profile judges under the request's key, by an empty write. Only requests with rejected rows, ways or `add=true` pay for that.
 A topic's reader saves its side roads first. Its place moves with the car's rows, and a backup between the two would otherwise have the place without them.
 
+**What the tester still found.** Both concern what outlives a map, and neither the order.
+
+- A repeated incident on a trucks' road applied twice after the car had gained that road. The retired map refused it, which was taken as proof that it had refused the first attempt. But a profile had excused that one.
+- A road that a release removed for all stayed as a side road, since the truck's old map still had it at the car's switch, and came back closed. The loader now ends by resetting those that no profile has. A side road also kept its time when its length changed, so each weight now carries its length, and is scaled.
+
 **What was lost.** A reply no longer has `profile_runs`, since a profile's run is not known when the car has saved the rows.
 
 ## Top speeds

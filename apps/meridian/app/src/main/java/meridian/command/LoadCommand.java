@@ -192,6 +192,9 @@ public final class LoadCommand implements Runnable {
             "Loaded %,d vertices, %,d edges and %,d origins%s in %.1f s%n",
             vertices, edges, loaders.get(i).originCount(), whose, progress.seconds());
       }
+      if (replace && share.isFirst()) {
+        list.forgetLostRoads();
+      }
     }
   }
 

@@ -4,7 +4,14 @@ package meridian.graph;
 public final class Earth {
   public static final double METRES_PER_DEGREE = 111_195;
 
+  /** This much of a change in length makes half a km/h at 100, which feeds round away. */
+  private static final double SAME_LENGTH_SHARE = 0.005;
+
   private Earth() {}
+
+  public static boolean isSameLength(double before, double now) {
+    return Math.abs(now - before) <= SAME_LENGTH_SHARE * before;
+  }
 
   /** Treats the ground between the two as flat, which is exact enough for a road segment. */
   public static double metres(int longitude1, int latitude1, int longitude2, int latitude2) {

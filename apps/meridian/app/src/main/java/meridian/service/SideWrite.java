@@ -10,13 +10,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import meridian.index.RoadIndex;
 import meridian.index.profile.MapRoads;
 import meridian.index.profile.SideMover;
@@ -169,24 +167,21 @@ record SideWrite(
   }
 
   private SideRows tuple(List<Taken> rows, RoadIndex index) {
-    Map<Boolean, List<Row>> byPlace =
-        rows.stream()
-            .map(Taken::road)
-            .collect(Collectors.partitioningBy(it -> isLoaded(index, it)));
-    return new SideRows(
-        index.catalog().map(),
-        areSpeeds,
-        byPlace.getOrDefault(false, List.of()).stream()
-            .map(it -> new SideRow(it.from(), it.to(), it.weight(), it.stamp()))
-            .toList(),
-        EdgeCopies.changes(byPlace.getOrDefault(true, List.of()), areSpeeds, index).stream()
-            .map(Change.class::cast)
-            .toList());
-  }
-
-  private static boolean isLoaded(RoadIndex index, Row row) {
-    Segment segment = index.segment(row.from(), row.to());
-    return segment != null && segment.loaded();
+    List<SideRow> aside = new ArrayList<>();
+    List<Row> gained = new ArrayList<>();
+    for (Taken one : rows) {
+      Row road = one.road();
+      Segment segment = index.segment(road.from(), road.to());
+      if (segment != null && segment.loaded()) {
+        int weight = index.rows(_ -> true).fitted(road.weight(), one.metres(), segment);
+        gained.add(new Row(road.from(), road.to(), weight, road.stamp()));
+      } else {
+        aside.add(new SideRow(road.from(), road.to(), road.weight(), road.stamp(), one.metres()));
+      }
+    }
+    List<Change> changes =
+        EdgeCopies.changes(gained, areSpeeds, index).stream().map(Change.class::cast).toList();
+    return new SideRows(index.catalog().map(), areSpeeds, aside, changes);
   }
 
   private static Writer.Outcome joined(Writer.Outcome cars, Side side) {

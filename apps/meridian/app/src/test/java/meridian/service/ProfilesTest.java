@@ -2,6 +2,7 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import blackboard.node.Embedded;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.index.MeridianSpace;
+import meridian.index.load.ProfileList;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
@@ -189,6 +191,35 @@ class ProfilesTest {
     rig.loader(2, _ -> {}).load(opened.read(folder), List.of(), true);
     assertThat(rig.ok("PUT /v1/incidents/works", edges, KEY, "once")).isEqualTo(first);
     assertThat(rig.incidents()).isEmpty();
+  }
+
+  @Test
+  void aRoadThatNoProfileHasLosesItsTrafficAndALongerOneKeepsItsSpeed() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    rig.ok("POST /v1/speeds", "1,5,5");
+    long before = rig.ok("GET /v1/traffic?profile=truck", "").at("/rows/0/2").asLong();
+    rig.ok("POST /v1/traffic", "1,4,closed 3,5,closed");
+    MapText next =
+        new MapText()
+            .node(1, 0, 0, "")
+            .node(3, 10, 0, "")
+            .node(5, 10, -16, "")
+            .way(1, "highway=primary", 1, 3)
+            .way(3, "highway=primary,access=no,hgv=yes", 1, 5, 3);
+    release(next);
+    assertThat(rig.ok("GET /v1/traffic?profile=truck", "").path("rows")).hasSize(2);
+    assertThat(route("truck", 1, 5).path("time").asLong())
+        .isCloseTo(2 * before, withinPercentage(1));
+    release(town(""));
+    assertThat(rig.changes()).isEmpty();
+  }
+
+  private void release(MapText map) throws Exception {
+    rig.loader(2, _ -> {}).load(map.read(folder), List.of(), true);
+    var list = new ProfileList(rig.node.client(), FeedRig.SPACE, _ -> {});
+    list.settleSideRoads();
+    rig.load(TRUCK, map.write(folder), _ -> {});
+    list.forgetLostRoads();
   }
 
   @Test

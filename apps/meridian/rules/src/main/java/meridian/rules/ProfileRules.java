@@ -95,7 +95,9 @@ final class ProfileRules {
       SideRoad old = SideRoad.untouched(row.from(), row.to());
       old = all.get(old.id(), old);
       written.add(
-          sent.feed() ? old.withSpeed(row.weight(), row.stamp()) : old.withWeight(row.weight()));
+          sent.feed()
+              ? old.withSpeed(row.weight(), row.stamp(), row.metres())
+              : old.withWeight(row.weight(), row.metres()));
       all.put(written.getLast());
     }
     setTimer(written, out);

@@ -11,8 +11,8 @@ import java.util.List;
  */
 public record SideRows(long map, boolean feed, List<SideRow> rows, List<Change> changes)
     implements OpenToWriters.Partly {
-  /** The weight is as in {@link Edit.Traffic}. */
-  public record SideRow(long from, long to, int weight, Stamp stamp) {}
+  /** The weight is as in {@link Edit.Traffic}, for a road of so many metres. */
+  public record SideRow(long from, long to, int weight, Stamp stamp, double metres) {}
 
   @Override
   public boolean isOpenToWriters() {

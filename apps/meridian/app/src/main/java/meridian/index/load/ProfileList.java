@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
@@ -24,6 +25,7 @@ import meridian.index.release.Release;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
 import meridian.rules.SideMove;
+import meridian.rules.SideRows;
 import meridian.rules.Steer;
 
 /**
@@ -32,6 +34,7 @@ import meridian.rules.Steer;
  */
 public final class ProfileList {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration FORGETTING = Duration.ofSeconds(30);
   private static final long CACHE_BYTES = 64 << 20;
 
   /**
@@ -186,6 +189,21 @@ public final class ProfileList {
     }
     Space car = require(carSpace);
     return SideMover.settle(car, this::fedSpaces, part -> car.write(part));
+  }
+
+  /** Comes after the last of a command's releases. */
+  public void forgetLostRoads() {
+    if (rows().stream().anyMatch(ProfileRow::isFed)) {
+      Space car = require(carSpace);
+      long startNanos = System.nanoTime();
+      // A loader that was paused must not reset roads which a later one has brought back.
+      BooleanSupplier isLate = () -> System.nanoTime() - startNanos > FORGETTING.toNanos();
+      List<SideRows> resets = SideMover.forgetting(car, this::fedSpaces);
+      if (!resets.isEmpty()) {
+        car.async().until(isLate).write(resets).join();
+        car.freshVersion();
+      }
+    }
   }
 
   private List<Space> fedSpaces() {

@@ -50,6 +50,9 @@ final class Comparison {
 
   private record Ends(long from, long to) {}
 
+  /** A weight for a road of so many metres, {@code CLOSED} or {@code RESET}. */
+  private record Wanted(int state, double metres) {}
+
   private final MirrorView carsView;
   private final RoadIndex ownIndex;
   private final MapRoads car;
@@ -70,7 +73,7 @@ final class Comparison {
     ownIndex = RoadIndex.of(own);
     this.car = MapRoads.served(car);
     this.own = MapRoads.served(own);
-    caps = ownIndex.rows(_ -> true).cappedAt(basis.topSpeed());
+    caps = this.own.rows().cappedAt(basis.topSpeed());
     this.before = before;
     this.basis = basis;
     this.sender = sender;
@@ -134,7 +137,8 @@ final class Comparison {
       boolean mayDiffer =
           isAfresh ? now[slot] != TrafficRow.RESET : earlier == null || earlier[slot] != now[slot];
       if (mayDiffer && shape.edges().loaded()[slot] >= 0 && isRoad(tables, tail, head)) {
-        compare(tables.id(tail), tables.id(head), now[slot]);
+        double metres = now[slot] < 0 ? 0 : car.rows().metres(Segment.single(tail, head));
+        compare(tables.id(tail), tables.id(head), new Wanted(now[slot], metres));
       }
     });
   }
@@ -146,7 +150,8 @@ final class Comparison {
         long from = tables.id(edge.from());
         long to = tables.id(edge.to());
         // All others have been compared by now.
-        if (wanted(from, to) == TrafficRow.RESET) compare(from, to, TrafficRow.RESET);
+        Wanted wanted = wanted(from, to);
+        if (wanted.state == TrafficRow.RESET) compare(from, to, wanted);
       }
     }
     sendIfDue();
@@ -156,17 +161,18 @@ final class Comparison {
     return !Names.isSource(tail) && !Names.isSource(head) && tables.standsForSegment(tail, head);
   }
 
-  private int wanted(long from, long to) {
+  private Wanted wanted(long from, long to) {
     Segment segment = car.find(from, to);
     if (segment != null) {
       EdgeState edge = car.edge(segment);
-      return edge.closed() ? TrafficRow.CLOSED : MapRoads.liveState(edge);
+      return new Wanted(
+          edge.closed() ? TrafficRow.CLOSED : MapRoads.liveState(edge), car.rows().metres(segment));
     }
     if (blocked.contains(new Ends(from, to))) {
-      return TrafficRow.CLOSED;
+      return new Wanted(TrafficRow.CLOSED, 0);
     }
     SideRoad road = carsView.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to));
-    return road == null ? TrafficRow.RESET : road.state();
+    return road == null ? new Wanted(TrafficRow.RESET, 0) : new Wanted(road.state(), road.metres());
   }
 
   private void compare(long from, long to) {
@@ -174,12 +180,12 @@ final class Comparison {
     sendIfDue();
   }
 
-  private void compare(long from, long to, int wanted) {
+  private void compare(long from, long to, Wanted wanted) {
     Segment segment = own.find(from, to);
     if (segment == null) {
       return;
     }
-    int state = caps.capped(wanted, segment);
+    int state = caps.fitted(wanted.state, wanted.metres, segment);
     if (state != MapRoads.liveState(own.edge(segment))) {
       (state == TrafficRow.RESET ? resets : speeds).add(new Row(from, to, state, Stamp.NONE));
     }

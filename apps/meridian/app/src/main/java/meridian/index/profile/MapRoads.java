@@ -10,6 +10,7 @@ import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
 import meridian.index.Tables;
 import meridian.index.traffic.Segment;
+import meridian.index.traffic.TrafficRows;
 import meridian.rules.Catalog;
 import meridian.rules.EdgeState;
 import meridian.rules.SideRoad;
@@ -57,6 +58,10 @@ public record MapRoads(Nodes nodes) {
   @Nullable Segment find(long from, long to) {
     Segment segment = nodes.segment(from, to);
     return segment != null && segment.loaded() && nodes.isMap() ? segment : null;
+  }
+
+  TrafficRows rows() {
+    return new TrafficRows(nodes, _ -> true);
   }
 
   EdgeState edge(Segment segment) {

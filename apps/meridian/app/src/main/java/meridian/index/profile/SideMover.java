@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,7 @@ import meridian.index.MissingRowException;
 import meridian.index.RoadIndex;
 import meridian.index.traffic.EdgeCopies;
 import meridian.index.traffic.EdgeCopies.Row;
+import meridian.index.traffic.Segment;
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
@@ -29,6 +32,7 @@ import meridian.rules.Shape;
 import meridian.rules.SideMove;
 import meridian.rules.SideMove.SideState;
 import meridian.rules.SideRoad;
+import meridian.rules.SideRows;
 import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -115,17 +119,24 @@ public final class SideMover {
 
   private void give(MirrorView view) {
     MapRoads served = MapRoads.served(view);
-    List<SideRoad> gained = new ArrayList<>();
+    List<SideRoad> leaving = new ArrayList<>();
     for (SideRoad road : view.at(SideRoad.class, SideRoad.KEY)) {
-      if (served.has(road, false)) gained.add(road);
+      // All roads are compared after a release, so those that were reset need no longer be listed.
+      if (served.has(road, false) || road.isUntouched()) leaving.add(road);
     }
-    send(served.catalog().map(), true, gained, some -> changes(some, RoadIndex.of(view)));
+    send(served.catalog().map(), true, leaving, some -> changes(some, view));
   }
 
-  private static List<Change> changes(List<SideRoad> roads, RoadIndex index) {
+  private static List<Change> changes(List<SideRoad> roads, MirrorView view) {
+    MapRoads served = MapRoads.served(view);
     var copies = new EdgeCopies(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (SideRoad road : roads) {
-      int weight = road.live() >= 0 ? road.live() : TrafficRow.RESET;
+      Segment segment = road.isUntouched() ? null : served.find(road.from(), road.to());
+      if (segment == null) continue;
+      int weight =
+          road.live() >= 0
+              ? served.rows().fitted(road.live(), road.metres(), segment)
+              : TrafficRow.RESET;
       copies.weights().add(new Row(road.from(), road.to(), weight, road.stamp()));
       if (road.live() == TrafficRow.CLOSED) {
         copies.stops().add(new Row(road.from(), road.to(), TrafficRow.CLOSED, road.stamp()));
@@ -134,22 +145,49 @@ public final class SideMover {
         copies.closures().add(new Row(road.from(), road.to(), TrafficRow.CLOSED, Stamp.NONE));
       }
     }
-    return copies.changesFor(index).stream().map(Change.class::cast).toList();
+    return copies.changesFor(RoadIndex.of(view)).stream().map(Change.class::cast).toList();
   }
 
   /** What no profile has is only a leftover of the release. */
   private void take(MirrorView view, long oldMap, Supplier<List<Space>> profiles) {
     MapRoads served = MapRoads.served(view);
-    List<SideRoad> lost = lost(view, oldMap, served);
-    List<SideRoad> kept = new ArrayList<>();
-    for (Space profile : lost.isEmpty() ? List.<Space>of() : profiles.get()) {
+    List<SideRoad> kept = within(profiles, lost(view, oldMap, served));
+    send(served.catalog().map(), false, kept, _ -> List.of());
+  }
+
+  /**
+   * The tuples that reset the side roads which no profile has any more. Their traffic would
+   * otherwise come back with a later map, and no row could lift it until then.
+   */
+  public static List<SideRows> forgetting(Space car, Supplier<List<Space>> profiles) {
+    try (Mirror cars = car.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+      MirrorView view = cars.fresh(PATIENCE).join();
+      if (!hasTaken(view)) {
+        return List.of();
+      }
+      long map = RoadIndex.of(view).catalog().map();
+      Set<SideRoad> gone = new LinkedHashSet<>();
+      view.at(SideRoad.class, SideRoad.KEY).forEach(gone::add);
+      gone.removeIf(SideRoad::isUntouched);
+      within(profiles, List.copyOf(gone)).forEach(gone::remove);
+      return gone.stream()
+          .map(it -> new SideRows.SideRow(it.from(), it.to(), TrafficRow.RESET, Stamp.NONE, 0))
+          .gather(Gatherers.windowFixed(ROADS_IN_A_PART))
+          .map(rows -> new SideRows(map, false, rows, List.of()))
+          .toList();
+    }
+  }
+
+  /** Those of the roads that some profile has. */
+  private static List<SideRoad> within(Supplier<List<Space>> profiles, List<SideRoad> roads) {
+    Set<SideRoad> had = new LinkedHashSet<>();
+    for (Space profile : roads.isEmpty() ? List.<Space>of() : profiles.get()) {
       try (Mirror mirror = profile.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-        List<SideRoad> had =
-            mirror.fresh(PATIENCE).thenCompose(it -> it.compute(own -> within(own, lost))).join();
-        kept.addAll(had);
+        had.addAll(
+            mirror.fresh(PATIENCE).thenCompose(it -> it.compute(own -> within(own, roads))).join());
       }
     }
-    send(served.catalog().map(), false, kept.stream().distinct().toList(), _ -> List.of());
+    return List.copyOf(had);
   }
 
   private static List<SideRoad> within(MirrorView own, List<SideRoad> roads) {
@@ -177,8 +215,8 @@ public final class SideMover {
           try {
             Shape shape = old.tables().shape(cell);
             Arrays.stream(shape.children().cells()).forEach(below::add);
-            roads(EdgeCopies.of(old.tables(), new long[] {cell})).stream()
-                .filter(it -> !served.has(it, true) && old.has(it, false))
+            roads(EdgeCopies.of(old.tables(), new long[] {cell}), old).stream()
+                .filter(it -> !served.has(it, true))
                 .forEach(lost::add);
           } catch (MissingRowException _) {
             // A loss of data has taken the cell, and its traffic with it.
@@ -190,16 +228,22 @@ public final class SideMover {
     return lost;
   }
 
-  private static List<SideRoad> roads(EdgeCopies edges) {
+  /** An edge that traffic has added was the car's alone. */
+  private static List<SideRoad> roads(EdgeCopies edges, MapRoads map) {
     Map<Long, SideRoad> roads = new LinkedHashMap<>();
     for (Row row : edges.weights()) {
-      roads.put(id(row), new SideRoad(row.from(), row.to(), row.weight(), false, row.stamp()));
+      Segment segment = map.find(row.from(), row.to());
+      if (segment != null) {
+        double metres = map.rows().metres(segment);
+        roads.put(
+            id(row), new SideRoad(row.from(), row.to(), row.weight(), false, row.stamp(), metres));
+      }
     }
     for (Row row : edges.stops()) {
-      roads.computeIfPresent(id(row), (_, it) -> it.withSpeed(TrafficRow.CLOSED, row.stamp()));
+      roads.computeIfPresent(id(row), (_, it) -> it.withSpeed(TrafficRow.CLOSED, row.stamp(), 0));
     }
     for (Row row : edges.closures()) {
-      roads.computeIfPresent(id(row), (_, it) -> it.withWeight(TrafficRow.CLOSED));
+      roads.computeIfPresent(id(row), (_, it) -> it.withWeight(TrafficRow.CLOSED, 0));
     }
     return List.copyOf(roads.values());
   }

@@ -28,9 +28,6 @@ final class VertexMatching {
   /** Surveys move a node by metres; an id that turns up much further off names something else. */
   static final double FARTHEST_MOVE_METRES = 500;
 
-  /** This much of a change in length makes half a km/h at 100, which feeds round away. */
-  private static final double SAME_LENGTH_SHARE = 0.005;
-
   private final GraphParts graph;
   private final boolean hasSamePlaces;
 
@@ -173,7 +170,7 @@ final class VertexMatching {
       return;
     }
     double before = metres(oldLongitudes, oldLatitudes, tail, head);
-    if (Math.abs(metres(longitudes, latitudes, tail, head) - before) > SAME_LENGTH_SHARE * before) {
+    if (!Earth.isSameLength(before, metres(longitudes, latitudes, tail, head))) {
       long from = oldNames.longAt(tail);
       long to = oldNames.longAt(head);
       LongArrayList resized = ends(Names.entry(from, to)).resized();

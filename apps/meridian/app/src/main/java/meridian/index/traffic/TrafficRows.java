@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Judges a request's rows against one map, which may be retired, and turns them into tuples. */
 public final class TrafficRows {
   /** What a row, which counts from 0, says of one of the map's own segments. */
-  public record Taken(int row, EdgeCopies.Row road) {}
+  public record Taken(int row, EdgeCopies.Row road, double metres) {}
 
   private record Ends(long from, long to) {}
 
@@ -75,17 +75,25 @@ public final class TrafficRows {
     return new TrafficRows(nodes, wanted, topSpeed, taken);
   }
 
-  private void tell(int row, long from, long to, int weight, Stamp stamp) {
+  private void tell(int row, long from, long to, int weight, Stamp stamp, Segment segment) {
     if (listener != null) {
-      listener.accept(new Taken(row, new EdgeCopies.Row(from, to, weight, stamp)));
+      listener.accept(new Taken(row, new EdgeCopies.Row(from, to, weight, stamp), metres(segment)));
     }
   }
 
-  /** A weight, within the top speed. */
-  public int capped(int weight, Segment segment) {
-    return topSpeed == 0 || weight < 0
-        ? weight
-        : capped(weight, new Verdict(segment, true, metres(segment)));
+  /**
+   * What another map's weight for a road of so many metres comes to here. It keeps its speed if the
+   * length differs, and stays within the top speed.
+   */
+  public int fitted(int weight, double metres, Segment segment) {
+    if (weight < 0) {
+      return weight;
+    }
+    double own = metres(segment);
+    boolean isSame = !(metres > 0) || Earth.isSameLength(metres, own);
+    int scaled =
+        isSame ? weight : Math.clamp(Math.round(weight * own / metres), 0, Integer.MAX_VALUE);
+    return capped(scaled, new Verdict(segment, true, own));
   }
 
   private int capped(int weight, Verdict verdict) {
@@ -113,7 +121,7 @@ public final class TrafficRows {
       Segment segment = verdict.segment();
       if (verdict.loaded()) {
         sorter.add(i, segment, capped(row.weight(), verdict));
-        tell(i, row.from(), row.to(), row.weight(), Stamp.NONE);
+        tell(i, row.from(), row.to(), row.weight(), Stamp.NONE, segment);
       } else if (nodes.isMap() && !add) {
         sorter.reject(i, unknownSegment(row.from(), row.to()) + "; add=true allows such rows");
       } else if (mayOpenZone(row, segment)) {
@@ -247,7 +255,7 @@ public final class TrafficRows {
     Stamp own =
         speed.observedMillis() == 0 ? stamp : new Stamp(stamp.endSecond(), speed.observedMillis());
     sorter.add(row, verdict.segment(), weight, own);
-    tell(row, from, to, weight, own);
+    tell(row, from, to, weight, own, verdict.segment());
   }
 
   /**
@@ -448,7 +456,7 @@ public final class TrafficRows {
     }
   }
 
-  private double metres(Segment segment) {
+  public double metres(Segment segment) {
     long tail = segment.tails()[0];
     long head = segment.heads()[0];
     Places from = tables.places(Names.home(tail));
