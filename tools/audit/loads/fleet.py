@@ -88,7 +88,8 @@ class Fleet:
         if not commands.is_current(self.options):
             return
         if not self.unloaded:
-            self.recorder.add("fleet.release", attempts=replace_map(self.load))
+            attempts = replace_map(self.load, maps=len(self.profiles))
+            self.recorder.add("fleet.release", attempts=attempts)
             return
         name, profile = self.unloaded.popitem()
         attempts = replace_map(lambda: self.load("--profile", profile))

@@ -90,12 +90,12 @@ class Releases(Roads):
         return asked["got"]["run"]
 
 
-def replace_map(load: Callable[[], tuple]) -> list[list]:
+def replace_map(load: Callable[[], tuple], maps: int = 1) -> list[list]:
     """Some attempts are killed. The same release is tried until one succeeds."""
     attempts = []
 
     def succeeds() -> bool:
-        patience = random.choice([random.uniform(1, 5), 120, 120])
+        patience = random.choice([random.uniform(1, 5), 120 * maps, 120 * maps])
         done = commands.attempt(*load(), "--replace", timeout=patience)
         attempts.append([done.returncode, done.stderr[-300:]])
         return done.returncode == 0
