@@ -21,8 +21,6 @@ from record import Recorder, now
 WEIGHTS = range(10_000, 30_000)
 WEIGHED, CLOSABLE, CONTESTED = (streets.EDGES[first::331] for first in (0, 100, 200))
 WRITERS = 2
-# The manual allows the profiles a few seconds to agree.
-AGREE_SECONDS = 15
 # The van has the car's weights, so all its routes must equal the car's.
 VAN = {"name": "van", "like": "car"}
 
@@ -100,15 +98,18 @@ class Fleet:
         self.recorder.add("fleet.added", profile=name, attempts=attempts)
         self.profiles = [*self.profiles, name]
 
-    def contested_weights(self) -> dict[str, list]:
-        return {it: [self.ask("fleet.end", edge, it) for edge in CONTESTED] for it in self.profiles}
+    def settled_weights(self) -> dict[str, list] | None:
+        """The car is read first and last, since a request that got no reply may still apply."""
+        *weights, car_again = (
+            [self.ask("fleet.end", edge, profile) for edge in CONTESTED]
+            for profile in [*self.profiles, "car"]
+        )
+        return dict(zip(self.profiles, weights)) if weights[0] == car_again else None
 
     def finish(self) -> None:
         for edge, profile in itertools.product(WEIGHED + CLOSABLE, self.profiles):
             self.ask("fleet.route", edge, profile)
-        end, weights = now() + AGREE_SECONDS, self.contested_weights()
-        while any(it != weights["car"] for it in weights.values()) and now() < end:
-            weights = self.contested_weights()
+        weights = until(self.settled_weights, "an end of the late requests")
         trips = [random.sample(streets.NODES, 2) for _ in range(50)]
         times = {
             profile: [self.trip(ends, profile) for ends in trips]
