@@ -29,8 +29,9 @@ def line(command, *arguments):
 def attempt(*words, timeout=900):
     try:
         return subprocess.run(line(*words), capture_output=True, text=True, timeout=timeout)
-    except subprocess.TimeoutExpired:
-        return subprocess.CompletedProcess(words, -1, "", f"no end within {timeout} s")
+    except subprocess.TimeoutExpired as late:
+        said = (late.stderr or b"").decode(errors="replace")
+        return subprocess.CompletedProcess(words, -1, "", f"{said}no end within {timeout} s")
 
 
 def output(*words):
