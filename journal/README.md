@@ -141,6 +141,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Reloading certificates](reloading-certificates.md)
 - [A thousand nodes under churn](a-thousand-nodes-under-churn.md)
 - [A thousand nodes at full load](a-thousand-nodes-at-full-load.md)
+- [Repairs before balance](repairs-before-balance.md)
 - [Nodes that all start alike](creating-a-cluster.md)
 - [What to measure for alerts](alerts.md)
 - [Level 6, and the end of 0.4.0's processes](opening-level-6.md)

@@ -1,7 +1,16 @@
 # A thousand nodes at full load
 
-**The target is missed.** 1,000 nodes now carry 40,000 updates and 50,000 lookups a second through ten minutes of churn, with no failed request. But the p99s were 1,147, 121 and 389 ms, against limits of 1,000, 100 and 20.
-The space had 256 partitions, not the default of 1,000, and 820 answers were checked, not 1,000.
+**The target is missed.** 1,000 nodes carry 40,000 updates and 50,000 lookups a second through ten minutes of churn, and every checked answer is exact. But neither of two such runs kept a limit.
+
+| p99 in ms | Limit | Third attempt | Fifth, on nearly the released build |
+|---|--:|--:|--:|
+| Freshness | 1,000 | 1,147 | **2,196** |
+| Acknowledgements | 100 | 121 | **494** |
+| Lookups | 20 | 389 | **430** |
+| Failed requests | 0 | 0 | **535** |
+| Answers checked | 1,000 | 820 | 1,720 |
+
+The fifth had worse hosts, and probably also [a slower way round robbed relays](#4-relays-on-robbed-machines).
 
 ## The questions for many machines
 
@@ -13,10 +22,10 @@ The space had 256 partitions, not the default of 1,000, and 820 answers were che
 4. The second was spoilt by leads that moved to cold nodes. With light leads left where they are, followers that practise and one door, do ten minutes of churn keep the limits?
 5. With repairs that wait for no other move, relayed reports and the loader's own count of partitions, do ten minutes of churn keep them? Are lookups within theirs if services and drivers get the machines that lose least?
 
-## Four attempts
+## Five attempts
 
-All had 50 million edges, TLS and three replicas, on virtual machines of 8 cores, with four services and two drivers. Each node had about 1 GB and both compilers; earlier runs had only the quick one.
-A round of churn lasts 70 s: three nodes of one machine are killed, five join and three are drained. Only the last two attempts shared their machines. Pairs are p50 / p99 in ms.
+All had 50 million edges, TLS and three replicas, on virtual machines of 8 cores, with four services and two drivers, or four in the fifth. Each node had about 1 GB and both compilers; earlier runs had only the quick one.
+A round of churn lasts 70 s: three nodes of one machine are killed, five join and three are drained. Only the third and fourth attempts shared their machines. Pairs are p50 / p99 in ms.
 
 | | Machines | Partitions | Seconds, rounds | Freshness | Acknowledgements | Lookups | Nodes' time stolen | Outcome |
 |---|--:|--:|---|---|---|---|--:|---|
@@ -24,8 +33,9 @@ A round of churn lasts 70 s: three nodes of one machine are killed, five join an
 | 2. With the mesh mended | 50 | 256 | 130, 1 | 1,303 / 5,767 | 76 / 414 | 12 / 180 | 15% | No answers were checked. |
 | 3. With practice, light leads that stay, one door and a pace of 125 ms | 50 | 256 | **600, 8** | **367 / 1,147** | **19 / 121** | **5.0 / 389** | 14% | Nothing failed; 820 answers were exact. |
 | 4. With relayed reports and [ranks](who-goes-first.md); its layout had three doors and a pace of 400 ms | 50 | 1,000 | 148, 2 | 983 / 1,973 | 76 / 686 | 8.3 / 578 | 13% | Runs then stopped; 1,324 answers were exact. |
+| 5. With [repairs first](repairs-before-balance.md), the loader's own count of partitions, and [leads that move only for a lasting loss](leads-that-pile-up.md) | 50 | 256 | **600, 8** | **639 / 2,196** | **26 / 494** | **5.6 / 430** | 17% | 535 lookups failed; 1,720 answers were exact. |
 
-The fourth row is from the timeline's samples. The third's four changes came together, so the table does not say what each gains. The four cost about 360 core-hours.
+The fourth row is from the timeline's samples. The third's four changes came together, so the table does not say what each gains. The five cost about 510 core-hours.
 
 ## 1. A mesh that fed on its false alarms
 
@@ -98,13 +108,73 @@ Probes, reports and claims went direct, and [standby links](a-thousand-nodes-und
 | Standby links to every replica | Not built. Three nodes would each keep 768 links. |
 | **Such a post goes by the relay unless the direct link is open** | Chosen. The standby link opens within 30 s, on nobody's path. |
 
-With simulated handshakes of 700 ms, the worst freshness after a leader's death fell from 870 and 698 ms to 319 and 310, which is that of a calm spell. **On machines it has run only in the fourth attempt,** which differs too much to show its gain.
+With simulated handshakes of 700 ms, the worst freshness after a leader's death fell from 870 and 698 ms to 319 and 310, which is that of a calm spell. In the fifth attempt a new leader ended the longest stage of only a tenth of the slow runs. But the change seems to have [a cost](#4-relays-on-robbed-machines) that the simulator did not show.
+
+## The loader's count of partitions
+
+On the same machines, the last subtree took 203 ms with 1,000 partitions and 58 with 256, and compilers took 48 cores in place of 17. The two layouts also differed in doors and pace.
+
+| Rule above 128 nodes | Verdict |
+|---|---|
+| The same number for each node, as before | A run waits for the slowest of 1,000 leaders. |
+| Always 256 | A large graph's partition might not fit a small node. |
+| One for each 500,000 vertices, which is 34 here | Not measured. It would change the tiers too. |
+| **256, or as many as keep one under a sixth of the smallest node's capacity** | Chosen. It allows 80 bytes an edge, and never exceeds the old count. |
+
+The control group already has every node's capacity, so this costs one call. In the fifth attempt it gave 256 with no flag.
+
+## The fifth attempt
+
+Of 64 machines, the six that lost most in a trial of 20 s were given back. Services and drivers got the best eight, which had lost 0.1% at most.
+**That was a wrong guess.** Over the ten minutes those services lost 10, 11, 17 and 41%, since a machine's loss says little about it two minutes later: the correlation was 0.22.
+The worst service failed 535 lookups from second 135 to 145, while it was losing over half of its time and called itself overloaded. Another failed 1,603 requests in the warm-up.
+
+Times are means in ms from a phase's opening, with the third attempt's in brackets.
+
+| Phase | Half | 90% | Last | The last one's wait for tuples | Why the last was last |
+|---|--:|--:|--:|--:|---|
+| Until the run is cut | | | 102 (65) | | |
+| The door | 7 (7) | 20 (17) | 20 (17) | 1 (1) | It hears of the run after the coordinator. |
+| Subtrees | 18 (14) | 39 (23) | 114 (58) | **24 (2)** | Stolen time 54%, late tuples 16% |
+| Tier 2 | 13 (10) | 36 (20) | 86 (48) | **26 (11)** | Stolen time 44%, late tuples 31% |
+| Tier 3 | 14 (11) | 34 (20) | 66 (38) | **19 (5)** | Stolen time 47%, late tuples 29% |
+| Tier 4 | 16 (13) | 35 (22) | 57 (33) | **17 (4)** | Stolen time 41%, late tuples 33% |
+| Tier 5 | 27 (15) | 53 (27) | 53 (27) | 8 (3) | Stolen time 38%, its commit 22% |
+| The root | 15 (10) | 15 (10) | 15 (10) | 3 (0) | |
+| Services show the run | 67 (45) | 130 (53) | 130 (53) | | Stolen time 95% |
+| **Freshness, the mean** | | | **710 (396)** | | **The limit is about 75.** |
+
+Nodes' machines were 33% busy, and lost 30% or more in 23% of their seconds, where the third attempt's did so in 16%. Even a subtree on a machine that was losing under a tenth took 15 / 65 ms, against 12 / 37.
+So the machines or their followers' were slower too, and **two clusters cannot say how much is the build's.**
+
+Of 4,375 runs, 449 took over a second to gather, run and show. Their longest step was:
+
+| A service's | A stage that a leader with 30% stolen ended | One that a new leader ended | Any other stage |
+|--:|--:|--:|--:|
+| 156 | 75 | 44 | 174 |
+
+The churn is thus a small part. Only 48 nodes died or left, yet leads changed 1,552 times. All eight drains ended, and all partitions were healthy at the end.
+All of the slowest 1% of lookups met a service whose machine was losing a fifth. The third of lookups that met no hindrance had a p99 of 11 ms.
+In the last six minutes, when only one service was badly robbed, the timeline's samples had p99s of 1,766, 62 and 71 ms.
+
+## 4. Relays on robbed machines
+
+Waits for tuples grew most: twelvefold for the last subtree. A door's tuples reach a subtree through one of two relays, whose nodes follow from the order of joining. The table gives a subtree's mean wait in ms.
+
+| The first relay's machine loses | Under 10% | 30 to 40% | 40 to 55%, and only it limps | 40 to 55%, and both limp | Over 55%, and both limp |
+|---|--:|--:|--:|--:|--:|
+| Third attempt | 0.05 | 0.4 | 0.1 | **0.6** | **0.6** |
+| Fifth | 0.2 | 1.9 | 0.7 | **10.7** | **24.8** |
+
+Most columns differ about fivefold, but those with two limping relays by 18 and 45 times. There a post goes direct if that link is open, and otherwise through a relay that limps.
+So the third attempt must have had direct links. The likely reason is that a new leader's claims opened them, and that [relaying those](#3-a-new-leaders-handshakes) has ended this by accident.
+Links were not recorded, so **this is an inference.** It was found after the release's runtime was frozen, and nothing was changed.
+
+The cure to try is to open the direct link in the background when both relays limp, unless the node is swamped. The last partitions' waits for tuples add up to 98 ms a run, against 27, which bounds the gain.
 
 ## What stands in the way
 
-1. **Stolen time.** Even a ping to an idle machine had a p99 of 38 ms from the nodes, 25 from the services and 56 from the drivers. No software keeps a lookup's 20 ms there.
-2. **One partition for each node is too many.** On the same machines, the last subtree took 203 ms with 1,000 partitions and 58 with 256, and compilers took 48 cores. The loader should stop at 256 where the graph fits, but it does not know the nodes' memory when it chooses.
-3. **A group stayed a replica short.** In the fourth attempt, partition 783 lost its leader in the second round and the next one in the third, 70 s later. It then stood still, and so did all runs.
-   A rebuild starts after 45 s and usually takes a few. One group was moving from before the rebuild to the end, and the second leader had lost touch for 32 s with a joiner whose machine was losing 58%.
-   So a move to that joiner probably held the repair up, but the map's history was not kept, and **the cause is not known.** Five replicas, the default on 50 machines, would have outlived it.
-4. **One or two lead changes a minute still cost half a second or more.** Whether relayed reports bring the p99 under 1 s needs the third attempt again.
+1. **Stolen time.** In the third attempt, even a ping to an idle machine had a p99 of 38 ms from the nodes, 25 from the services and 56 from the drivers. No software keeps a lookup's 20 ms there.
+2. **Each stage waits for the slowest of many machines,** and with relays and followers a subtree depends on three. Half of the subtrees end after 18 ms and the last after 114.
+3. **Freshness counts the slowest service,** which showed a run after 130 ms where half had after 67.
+4. **No two builds have shared a cluster for ten minutes each.** The next run should compare the cure for relays with this build on the same machines.

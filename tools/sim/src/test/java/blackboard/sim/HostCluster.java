@@ -135,6 +135,7 @@ final class HostCluster {
     SimProcess process;
     Storage storage;
     Host host;
+    long backgroundDelayNanos;
 
     Member(int id) {
       this.id = id;
@@ -155,7 +156,7 @@ final class HostCluster {
       process = life;
       Weather weather = world.weather();
       Dice random = world.dice().fork();
-      var background = life.thread(weather::workNanos);
+      var background = life.thread(() -> weather.workNanos() + backgroundDelayNanos);
       var pool = life.pool(weather::workNanos);
       storage =
           Storage.open(
