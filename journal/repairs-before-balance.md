@@ -39,7 +39,7 @@ The cost is that a node can now take part in six moves, and hold six images.
 
 ## Wrong guesses
 
-- The first slow node had a thin link, which held up its beats too. It was marked down, and the old code repaired round it. With only its link to the control group left fast, copies came round that way.
+- The first slow node had a thin link, which held up its beats too. It was marked down, and the old code repaired round it. With only its link to the control group left fast, its moves ended anyway, probably by a detour.
 - The planner first repaired and then turned late moves. The repair called the leaving node back, which restarted the clock, and two cases of seven were late. That is how the first fault was found.
 - The last two changes had no test of their own, as leaving each out showed. `RepairAmongMovesTest` came from that.
 
