@@ -10,7 +10,8 @@
 #   GRAPH, COORDS   files to use in place of a generated graph
 #   MAP=1           generate an OpenStreetMap map, on which --positions can be given
 #   RELEASE_AT      load the graph again with --replace, on spare cores, this many seconds after the driver starts
-#   NODES_NICE      the niceness of each node's session; by default 5 for three nodes
+#   NODES_NICE      the niceness of each node's session; by default 7 for three nodes
+#   NODE_CORES      each node's cores once the graph is loaded; by default they share half of a large machine
 #   SERVERS         another checkout or release, whose nodes, loader and services run
 #   DRIVER          another checkout or release, whose `meridian bench` runs
 #   SAVE_TO         only generate and load, and keep the result in this new folder
@@ -22,7 +23,10 @@ servers=${SERVERS:-$home}
 driver=${DRIVER:-$home}
 seed=${SEED:-$RANDOM}
 nodes=${NODES:-3}
-nice=${NODES_NICE:-$(awk "BEGIN { n = log($nodes) / log(1.25); printf \"%.0f\", (n < 19 ? n : 19) }")}
+nice=${NODES_NICE:-$(awk "BEGIN { n = log(1.5 * $nodes) / log(1.25); printf \"%.0f\", (n < 19 ? n : 19) }")}
+# A run sets all of a node's workers going at once, and lookups would then find no core free.
+half=$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2 * nodes - 1) / (2 * nodes)))
+cores=${NODE_CORES:-$( ((half < 4)) || echo "$half")}
 port=${PORT:-7400}
 work=$(mktemp -d "${TMPDIR:-/var/tmp}/main-job-XXXXXX")
 services=()
@@ -45,7 +49,7 @@ largest() {
 }
 
 # Linux shares busy cores equally among sessions, and each node has its own. Three nodes would so
-# outweigh a service that needs twice their cores. This gives them one session's weight together, as
+# outweigh a service that needs twice their cores. This gives them two thirds of its weight together, as
 # CPU requests would in a deployment; see journal/sharing-the-cores.md. A step of niceness is 1.25 times.
 weigh_nodes() {
   local file group
@@ -88,15 +92,18 @@ if [[ -n ${START_FROM:-} ]]; then
 else
   "$home/meridian" generate --out "$work" --seed "$seed" "${source[@]}" >&2
 fi
-"$servers/blackboard" cluster up --cluster "$work/cluster" --nodes "$nodes" --port $((port + 20)) >&2
-[[ -n ${START_FROM:-} ]] ||
+up=("$servers/blackboard" cluster up --cluster "$work/cluster" --nodes "$nodes" --port $((port + 20)))
+if [[ -z ${START_FROM:-} ]]; then
+  "${up[@]}" >&2
   "$servers/meridian" load --cluster "$work/cluster" "${graph[@]}" --origins "$work/origins.csv" \
     ${PARTITIONS:+--partitions "$PARTITIONS"} >&2
+  [[ -z $cores${SAVE_TO:-} ]] || "$servers/blackboard" cluster down --cluster "$work/cluster" >&2
+fi
 if [[ -n ${SAVE_TO:-} ]]; then
-  "$servers/blackboard" cluster down --cluster "$work/cluster" >&2
   mv -T "$work" "$SAVE_TO"
   exit
 fi
+[[ -z $cores${START_FROM:-} ]] || "${up[@]}" ${cores:+--cores "$cores"} >&2
 
 urls=()
 for ((i = 0; i < ${SERVICES:-1}; i++)); do
