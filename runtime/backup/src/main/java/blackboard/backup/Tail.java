@@ -46,8 +46,11 @@ final class Tail {
   void catchUp() throws IOException {
     long number = state.point.number();
     List<Archive.Base> bases = archive.bases();
-    if (bases.isEmpty()) throw new DamageException(archive + " has no base");
-    long newestBase = bases.getLast().number();
+    // A follower may have been stopped between its first step and that step's base.
+    if (bases.isEmpty() && archive.stepIfAny(0).isEmpty()) {
+      throw new DamageException(archive + " has no base");
+    }
+    long newestBase = bases.isEmpty() ? 0 : bases.getLast().number();
     long newest = archive.stepsAfter(number).stream().reduce(newestBase, Math::max);
     try {
       while (state.point.number() < newest) take(archive.step(state.point.number() + 1));

@@ -505,6 +505,25 @@ class ContinuousBackupTest {
     assertThat(count(promote(Promotion.AS_IT_IS), Receipt.class)).isEqualTo(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTargetWithoutABaseServesAStandbyOnlyWhileItHasItsFirstStep(boolean isEmptied) {
+    start(false);
+    Follower follower = follow(USUAL);
+    var _ = standBy(target);
+    transferFor(SECONDS);
+    script.finish();
+    catchUp();
+    follower.ended().complete(true);
+    target.files().keySet().removeIf(name -> isEmptied || name.startsWith("bases/"));
+
+    if (isEmptied) {
+      assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("--force");
+    } else {
+      assertThat(count(promote(Promotion.CAUGHT_UP), Receipt.class)).isEqualTo(50);
+    }
+  }
+
   @Test
   void aStandbyWhoseNextStepsHaveBeenDeletedGoesOnFromALaterBase() {
     start(false);
