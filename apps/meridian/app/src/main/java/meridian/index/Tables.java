@@ -65,6 +65,11 @@ public interface Tables {
     return null;
   }
 
+  /** Whether a read may wait for the cluster, or ask another service. */
+  default boolean mayWait() {
+    return false;
+  }
+
   /** Whether their reader begins again at a later run if another region lacks this one. */
   default boolean mayBeginAgain() {
     return false;
@@ -160,6 +165,11 @@ public interface Tables {
     public <R extends Record> @Nullable R get(Class<R> table, long key) {
       R lent = view.mayWait() ? Borrowing.row(view, table, key, 0) : null;
       return lent != null ? lent : view.get(table, key);
+    }
+
+    @Override
+    public boolean mayWait() {
+      return view.mayWait();
     }
 
     @Override

@@ -21,11 +21,12 @@ final class Arrivals {
   private final KeptClimbs.Kept origin;
   private final Climb.Step summit;
   private final long bound;
-  private final Scratch scratch = Scratch.FORWARD.get();
+  private final Scratch scratch;
 
   /** The summit is the last step of the origin's climb, and must not be in an open cell. */
   Arrivals(Tables tables, KeptClimbs.Kept origin, Climb.Step summit, long bound) {
     this.tables = tables;
+    scratch = Scratch.forward(tables);
     this.origin = origin;
     this.summit = summit;
     this.bound = bound;
@@ -43,7 +44,7 @@ final class Arrivals {
       return bound;
     }
     long best = bound;
-    var back = new Climb(tables, to, false, Scratch.BACKWARD.get());
+    var back = new Climb(tables, to, false, Scratch.backward(tables));
     do {
       back.sweep(best);
       Climb.Step step = back.top();

@@ -13,10 +13,11 @@ import meridian.rules.Weights;
  */
 abstract class Expansion {
   final Tables tables;
-  private final Scratch scratch = Scratch.FORWARD.get();
+  private final Scratch scratch;
 
   Expansion(Tables tables) {
     this.tables = tables;
+    scratch = Scratch.forward(tables);
   }
 
   /** Is told of each edge, in the order of travel, by its ends' numbers in a cell. */

@@ -74,7 +74,7 @@ public final class KeptClimbs {
     Climb.Step summit(Tables tables, long bound) {
       Climb.Step known = summit;
       if (known == null) {
-        known = new Climb(tables, this, bound, null, Scratch.FORWARD.get()).finish(bound).top();
+        known = new Climb(tables, this, bound, null, Scratch.forward(tables)).finish(bound).top();
         summit = known;
       }
       return known;

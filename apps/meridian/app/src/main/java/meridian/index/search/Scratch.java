@@ -2,6 +2,7 @@ package meridian.index.search;
 
 import java.util.Arrays;
 import meridian.index.CellRows;
+import meridian.index.Tables;
 import meridian.rules.Names;
 import meridian.rules.Times;
 
@@ -10,8 +11,8 @@ import meridian.rules.Times;
  * be half of all that a service allocates, and would push the index out of the processor's cache.
  */
 public final class Scratch {
-  static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(Scratch::new);
-  static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(Scratch::new);
+  private static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(Scratch::new);
+  private static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(Scratch::new);
 
   /** As many as a cell's name has room for. */
   private static final int LEVELS = 16;
@@ -27,6 +28,22 @@ public final class Scratch {
 
   public Scratch() {
     Arrays.fill(labelsByLevel, EMPTY);
+  }
+
+  static Scratch forward(Tables tables) {
+    return of(FORWARD, tables);
+  }
+
+  static Scratch backward(Tables tables) {
+    return of(BACKWARD, tables);
+  }
+
+  /**
+   * A thread that asks another service, or waits for a future, may meanwhile run the next step of
+   * another lookup. That one's search would overwrite the labels of this one.
+   */
+  private static Scratch of(ThreadLocal<Scratch> threads, Tables tables) {
+    return tables.mayWait() ? new Scratch() : threads.get();
   }
 
   /** Labels for a cell, none of them reached. The array may be longer than the cell needs. */

@@ -54,7 +54,7 @@ public final class Search {
     }
     return far != null && far.isServed(from.cell())
         ? fromAfar(from, to)
-        : between(new Climb(tables, from, true, Scratch.FORWARD.get()), climbTo(to), from, to);
+        : between(new Climb(tables, from, true, Scratch.forward(tables)), climbTo(to), from, to);
   }
 
   /** Another region's service climbs from one vertex at a time. */
@@ -65,7 +65,7 @@ public final class Search {
       Terminal start = Terminal.of(vertex);
       Far.Start afar = farStart(vertex, to);
       Climb back = afar == null ? climbTo(to) : climbWhileAsking(afar, to);
-      var out = new Climb(tables, start, true, afar, Scratch.FORWARD.get());
+      var out = new Climb(tables, start, true, afar, Scratch.forward(tables));
       Route route = new Search(tables, far, best, mostWork, detail).between(out, back, start, to);
       fastest = fastest.orFaster(route.plus(from.times()[i]));
     }
@@ -91,7 +91,7 @@ public final class Search {
         afar == null || origin.stepIn(afar.cell()) != null
             ? climbTo(to)
             : climbWhileAsking(afar, to);
-    Climb out = new Climb(tables, origin, bound, afar, Scratch.FORWARD.get());
+    Climb out = new Climb(tables, origin, bound, afar, Scratch.forward(tables));
     return between(out, back, Terminal.of(from), to);
   }
 
@@ -101,7 +101,7 @@ public final class Search {
   }
 
   private Climb climbTo(Terminal to) {
-    return new Climb(tables, to, false, Scratch.BACKWARD.get());
+    return new Climb(tables, to, false, Scratch.backward(tables));
   }
 
   /** Climbs from the route's end to the first cell that the far start will come to as well. */
@@ -141,7 +141,7 @@ public final class Search {
 
   /** The route from the nearest member of a set, which is the route from the set's source. */
   public Route fromSet(long source, long root, Terminal to) {
-    Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
+    Climb back = new Climb(tables, to, false, Scratch.backward(tables));
     while (!back.isAtOpenCell()) {
       Climb.Step step = back.top();
       int local = step.shape().local(source);
