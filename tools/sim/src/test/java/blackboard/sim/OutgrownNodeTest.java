@@ -112,6 +112,26 @@ class OutgrownNodeTest {
     }
   }
 
+  /** That leader tells no size before its first commit, for which it needs this very node. */
+  @Test
+  void onceItHasRoomItFollowsALeaderThatHasJustRestarted() {
+    Script script = Script.withLog(1, STORE, HEAP_BYTES, 4 << 20);
+    SimNode small = growWithout(script);
+    small.start();
+    script.runFor(SECONDS / 1000);
+    Runnable makeRoom = small.crowd(1 << 20);
+    script.runFor(10 * SECONDS);
+    assertThat(problemsOf(script, small)).contains("no room to catch up");
+
+    script.cluster.node(2).kill();
+    script.cluster.node(1).kill();
+    script.cluster.node(1).start();
+    script.runFor(5 * SECONDS);
+    makeRoom.run();
+    script.runFor(30 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Box.class)))).isEqualTo(BOXES);
+  }
+
   /** Expected to fail: a disk with no room at all saves no vote, so its node cannot abstain. */
   @Test
   void knownIssueAPartnersRebootStopsTheSpaceIfItsDiskIsWhollyFull() {

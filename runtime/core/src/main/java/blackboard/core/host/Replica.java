@@ -66,6 +66,11 @@ final class Replica implements Environment {
   /** The followers whose last image was given up for lack of room, and whose next is from disk. */
   private final Set<Integer> gaveWay = new HashSet<>();
 
+  /** The last size that a leader told, and whether that was since the last probe. */
+  private PeerMessage.@Nullable Holds lastHolds;
+
+  private boolean isHoldsNew;
+
   private @Nullable ImageReceiver receiver;
   private @Nullable Tenure tenure;
   private Reported reported = new Reported(0, false, false, Members.NONE);
@@ -213,6 +218,8 @@ final class Replica implements Environment {
 
   /** Decides whether to catch up with a leader's state. */
   void weigh(int leader, PeerMessage.Holds holds, long roomBytes) {
+    lastHolds = holds;
+    isHoldsNew = true;
     boolean fits = holds.sizeBytes() <= Math.max(roomBytes, owner.storedBytes(group));
     if (unapplied.lackRoom()) {
       headroom.distrustLog();
@@ -246,6 +253,9 @@ final class Replica implements Environment {
   void receive(int from, Message message) {
     if (headroom.isUndecided() && !shared.room().isLoading()) {
       headroom.resume();
+    }
+    if (message instanceof Message.Append append && append.probe()) {
+      weighAgainUnlessTold(from);
     }
     if (!headroom.admits(message, log.lastIndex(), shared.storage().full().isPresent(), isSpare)) {
       // A new leader would otherwise find out only once this replica had long been silent.
@@ -282,6 +292,18 @@ final class Replica implements Environment {
       }
       default -> raft.receive(from, message);
     }
+  }
+
+  /**
+   * Room may have come since it was outgrown, and a new leader may tell no size until a commit for
+   * which it needs this replica. An old size only makes it ask for an image, which comes with its
+   * own.
+   */
+  private void weighAgainUnlessTold(int leader) {
+    if (headroom.isOutgrown() && !isHoldsNew && lastHolds != null) {
+      shared.room().weigh(this, leader, lastHolds);
+    }
+    isHoldsNew = false;
   }
 
   private boolean makesRoomFor(int leader, Message.Append append) {
