@@ -109,3 +109,5 @@ So **a coordinator of 100 partitions or more now stays until its averaged loss i
 - A lead's work is unknown for its first 5 to 10 s, and counted as none. So a relapse sent away all that had just come back.
 
 How often either happened in that run is not known. `BusyLeadsTest` and `WideCoordinatorTest` cover all of this.
+
+[The next run](where-the-time-goes.md#the-fourth-run) had worse hosts and larger nodes, so it does not show what this gained. The coordinator moved 10 times, busy leads no less than before, and the door's lead went round three replicas that all limped.

@@ -183,3 +183,4 @@ It read every line that had been changed or removed in a test since the fourth r
 | `SharedTrafficTest`, and two cases of `ProfilesTest` about mends | Deleted with the code that they tested. `SharedFeedTest` replaces them, and waits for no agreement. |
 | `ProfilesTest` | A road that the car gains is checked at once, for the car too, and again when the car loses it. A lookup that took its `min_run` from `profile_runs` is now a fresh one, since replies lack that field. |
 | `OpenRecordsTest` | A mend's marks are no longer among what a writer may send. |
+- `LeadsTest` passes the same cases through `Leads.pays`'s new arguments. `HttpPoolTest` no longer expects an empty body with a failed connection, since that now tells the cause.

@@ -226,3 +226,72 @@ A replay says that no choice of leaders undoes the pile on nodes of 5 cores, so 
 4. If freshness misses its limit, at what rate does it keep it?
 
 One machine can answer none of these: it has neither the memory nor other tenants.
+
+## The fourth run
+
+0fbbcd73, on `generated:2000000000:61` (1,989,369,045 edges), with 48 nodes, 51 services in 17 regions and 24 drivers, all of 8 cores (AMD family 25). A node that was drawn by lot died at 209 s, and another joined at 409.
+With the shorter load below it cost about 480 core-hours. **It collapsed, and is the worst of the four.** The hosts took 14% of the nodes' and services' time and 19% of the drivers', against 11, 13 and 12%.
+
+| 600 s, in ms | Target | Median | p99 | Failed |
+|---|--:|--:|--:|--:|
+| Freshness | 1,000 | 3,441 | never | 45.8 of 240 million |
+| Acknowledgements | 100 | 238 | never | 54.9 million, counting those saved on a later try |
+| Lookups | 20 | 18 | never | 15.9 of 300 million |
+
+All 1,643 checked answers were exact, 15 of them across the country. **But ten lookups got a 500 from [a bug that can also give a wrong time](bugs/a-search-inside-a-search.md),** so some unchecked answers were probably wrong.
+
+The run had three parts. These figures are from the timelines' samples, which hold only requests that succeeded. Tiers are means.
+
+| Seconds | Freshness | Acknowledgements | Until the cut | The door | Levels 0 to 5 | Levels 6 to 11 | The last service |
+|---|---|---|--:|--:|--:|--:|--:|
+| The third run | 700 / 1,856 | 43 / 374 | 120 | 50 | 153 | 315 | 104 |
+| 0 to 170 | 1,353 / 10,233 | 154 / 3,268 | 317 | 420 | 387 | 486 | 333 |
+| 170 to 310, with the death | 611 / 1,684 | 47 / 641 | 82 | 39 | 127 | 251 | 133 |
+| 310 to 600, with the join | 53,000 / 132,000 | 905 / 113,000 | 115 | 51 | 174 | 353 | 47,000 |
+
+**At first all three of the door's replicas lost 35 to 39% of their time.** No choice of leader helps then. Its commits took up to 2 s, and its lead went round them 19 times, since one or another was briefly far less slow.
+Whether the new weighing made that better or worse is not known. Nothing moves a replica away from a robbed machine.
+
+**The middle is the best stretch so far,** but it was chosen afterwards, and still misses every limit. More cores and the new rule came together, so their shares are not known.
+The coordinator moved 10 times in ten minutes, against 25. Busy leads moved about 2,000 times, against 1,780, where the replay had promised 43% fewer on that run's hosts.
+
+**Then the services collapsed, while the nodes went on ending runs in 600 ms.**
+
+1. Two of one region's three services had lost over half of their time for a minute. One fell 5 s behind at second 313, and the other at 344. From 341 that region refused lookups.
+2. The median service's intake rose from 11 MB a second to 34 within 20 s, and to 81 within 80 s. Its client's thread did two to three times the work, and so did its collector.
+3. Between seconds 348 and 427 the other 49 fell behind too, most of them on quiet machines. Services then refused traffic, and drivers' queues timed out. It had not recovered when the load ended.
+
+The likely link is that a service fetches the rows of a region that does not answer, and then has to follow their changes. `Cover` bounds the lookups that fetch at once, but not what they leave to be followed. That was not proved: the timelines do not count guests.
+No earlier run lost a region, so those say nothing either way.
+
+The report's new list of failures also showed that one driver's requests timed out from second 12 to the end. A request that has queued for nearly 30 s is sent, times out at once and takes its connection with it, so such a driver may never recover.
+No connection failed to open. The limit on open files was 20,000, which fits the account of the third run.
+
+### Half of the load
+
+The services were started again on the same nodes, and took 200,000 updates and 250,000 lookups a second for 120 s, with no fault and no check. No request failed.
+Freshness was 453 / 1,409, acknowledgements 38 / 590 and pairs 7.1 / 1,860, of which the drivers' own delay had a p99 of 1,360. The hosts took 12% of the nodes' time, 19% of the services' and 22% of the drivers'.
+**So halving the load does not keep the limit on such hosts.** No lower rate was tried.
+
+### What the hosts allow
+
+Each machine sends one small packet to an idle one 25 times a second. These are the times until the answer, from when it was due, in ms.
+
+| Machines | Stolen | p50 | p99 |
+|---|--:|--:|--:|
+| 58 of the services and drivers, idle, for 10 s before any program of ours | 1.5% | 2.9 | 16 |
+| The same, with half of their cores spinning | 2.2% | 2.7 | 16 |
+| Services, at half of the load | 19% | 4.0 | 63 |
+| Drivers, at half of the load | 22% | 4.2 | 149 |
+
+A bare packet between idle machines uses four fifths of the lookups' limit, and under load three to seven times the limit. So that limit cannot be kept here by any service.
+**A wrong guess** was that the theft is other tenants' doing alone. Spinning cores lost 2%, and the same machines lost 20% under our load of many short wakings and packets. The cluster's own 994 cores may also crowd its hosts, so larger machines may have raised the theft.
+
+### What stands in the way
+
+1. **A region that fails can take all services with it.** A service should refuse another region's lookups before following their rows puts it behind. Three regional services on one machine, with one stopped, should show it.
+2. **A triple that is robbed as a whole** holds up every run. The door's replicas, at least, should move to quiet machines, and its lead should stay while all three limp.
+3. **The chain** takes 430 ms at best, the cut 80 and the last service 130. That leaves 360 ms for every hindrance, and a move of the coordinator or a death takes more.
+4. **The limits on lookups and acknowledgements need dedicated machines** to be judged at all. From the seven quietest drivers, in the middle stretch, their p99s were 55 and 235 ms.
+
+**At 600 machines** the model gave 591 / 883. The space would still have 256 partitions, so its chain would be this one. The best stretch bears out that median and contradicts that p99: expect 0.6 to 0.7 s and 1.7 to 2 s on shared hosts. That is an estimate from these runs; the model was not fitted again.
