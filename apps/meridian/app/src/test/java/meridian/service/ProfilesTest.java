@@ -223,6 +223,32 @@ class ProfilesTest {
   }
 
   @Test
+  void aFreshLookupHasTheRowThatWasJustAcknowledged() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    for (int weight = 50_000; weight < 50_040; weight++) {
+      int to = weight % 2 == 0 ? 2 : 5;
+      rig.ok("POST /v1/traffic", "1," + to + "," + weight);
+      assertThat(route("truck", 1, to).path("time").asLong()).isEqualTo(weight);
+    }
+  }
+
+  /** The service starts after the switch, so the row races its moving of the closure. */
+  @Test
+  void aRowForARoadThatTheCarHasJustGainedComesAfterItsClosure() throws Exception {
+    rig.loader(2, _ -> {}).load(town("").read(folder), List.of(), false);
+    rig.load(TRUCK, town("").write(folder), _ -> {});
+    Service first = rig.serve(_ -> {});
+    rig.ok("POST /v1/traffic", "1,5,closed");
+    first.close();
+    rig.loader(2, _ -> {})
+        .load(town("").way(5, "highway=primary", 1, 5).read(folder), List.of(), true);
+    rig.serve(_ -> {});
+    rig.ok("POST /v1/traffic", "1,5,open");
+    assertThat(rig.changes()).isEmpty();
+    assertThat(trucksTraffic()).isEmpty();
+  }
+
+  @Test
   void aTopicsRowsForTheTrucksRoadApplyOnce() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
     String space = MeridianSpace.lastingName(rig.node.client(), rig.space().spec());
