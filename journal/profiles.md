@@ -99,6 +99,9 @@ A truck's live speed is capped at its top speed. Never letting traffic beat the 
 
 `SharedFeedTest` runs the real rules and services against a model of roads with one order. It mixes overlapping requests, late repeats, releases of both maps whose loader leaves the move to others, a second profile, new services, and copies and moves that come late and often.
 
+I took its passing for proof, and then planted three bugs: a copy that ignores its token, a fresh lookup that accepts the run before, and a writer that does not wait for a move. It passed with each, since the services' copiers mend the harm before it looks.
+So each has a test that fails with it. `RivalCopiersTest` runs no service, and requires after every late or repeated copy that the truck is just as the car was at the recorded run. `ProfilesTest` looks right after each reply, and writes to a gained road while nobody has moved its closure. Pausing the move's rule was no way to test that, since it stops all runs. No test forces a lookup into that moment.
+
 `tools/profiles-storm.py` looks each row up for every profile right after its reply, on three nodes and three services. In 3 minutes, with 7 kills, 17 pauses, 7 releases and a van's load, none of 3,750 lookups was wrong.
 
 With the first design, on three real nodes with two services, four feeds sent 163,000 rows and incidents to Utrecht while a van was loaded. A node and a service were killed as it joined the feed. Car, truck and van all ended with exactly the 21,576 changed edges that the feeds had sent.
@@ -125,4 +128,21 @@ On Utrecht, three nodes of four partitions a profile, one service and one client
 | Bike | 119,662 | 19.3 s | 12 MiB | 0.96 to 1.07 ms |
 | Foot | 132,338 | 19.0 s | 13 MiB | 0.97 to 1.23 ms |
 
-With the first design, a request of 20 speeds was acknowledged in 4.2 to 6.5 ms at the median with the car alone, in 4.5 to 5.1 ms once bike and foot were loaded, and in 6.0 to 6.6 ms with the truck too. The service was still warming up in the first batches. Without profiles, a write costs one more read of a cached key; I did not time the main job for that.
+### What one home costs
+
+Utrecht with car and truck, four partitions each, on one node with one service. Each design ran twice, with three batches of 60 requests. The machine had a load of 110 to 135 on 32 cores, so only the ratios mean anything. Cells are the range of the six batches' medians.
+
+| | Written to every space | One home |
+|---|--:|--:|
+| Acknowledging 20 speeds | 19 to 42 ms | 8 to 23 ms |
+| The same with a rejected row | 22 to 33 ms | 16 to 39 ms |
+| A write, and then a fresh truck lookup | 39 to 73 ms | 46 to 90 ms |
+| A fresh truck lookup without traffic | 1.9 to 7.7 ms | 2.5 to 4.9 ms |
+| The same while a feed sends 100 speeds, with 40 ms between requests | 25 to 44 ms | 35 to 80 ms |
+| The service's cores under that feed | 0.14 to 0.27 | 0.17 to 0.39 |
+
+So an acknowledgement takes about half as long, and a fresh truck lookup under traffic about half as long again, since it waits for two runs in turn. The feed waits for its replies, so it also sent more rows to the new design. No larger map was measured, and the main job was not timed for this change.
+
+### The first design's acknowledgements
+
+A request of 20 speeds was acknowledged in 4.2 to 6.5 ms at the median with the car alone, in 4.5 to 5.1 ms once bike and foot were loaded, and in 6.0 to 6.6 ms with the truck too. The service was still warming up in the first batches. Without profiles, a write costs one more read of a cached key; I did not time the main job for that.

@@ -18,4 +18,6 @@ After the four mends, profiles could still differ for seconds anywhere, and for 
 
 **Fix.** The car's space alone takes the feed, for all roads, and the others are copies of its runs. [The journal](../profiles.md#one-home-for-the-feed) has the design and its costs. The sweep, its marks and its tokens are deleted.
 
-**Test.** `SharedFeedTest` holds every profile to a model with no wait for agreement, and `tools/profiles-storm.py` does so on real processes under faults. `ProfilesTest.aRoadThatTheCarGainsOrLosesKeepsItsClosure` asks what the old design could not give.
+**Cost.** On a crowded machine, an acknowledgement fell from 19 to 42 ms to 8 to 23 ms. A fresh truck lookup under traffic rose from 25 to 44 ms to 35 to 80 ms. Replies no longer have `profile_runs`.
+
+**Test.** `RivalCopiersTest` delivers copies late and twice. `SharedFeedTest` holds every profile to a model with no wait for agreement, and `tools/profiles-storm.py` does so on real processes under faults. `ProfilesTest.aRoadThatTheCarGainsOrLosesKeepsItsClosure` asks what the old design could not give.

@@ -4,20 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import blackboard.client.AsyncSpace;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.graph.TrafficRow;
 import meridian.index.MeridianSpace;
+import meridian.index.NodeRooms;
+import meridian.index.RoadIndex;
 import meridian.index.load.ProfileList;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
+import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -232,20 +242,51 @@ class ProfilesTest {
     }
   }
 
-  /** The service starts after the switch, so the row races its moving of the closure. */
+  /** No service runs after the switch, so nothing moves the closure until the test does. */
   @Test
-  void aRowForARoadThatTheCarHasJustGainedComesAfterItsClosure() throws Exception {
+  void aRowWaitsUntilTheCarsNewRoadHasItsClosure() throws Exception {
     rig.loader(2, _ -> {}).load(town("").read(folder), List.of(), false);
     rig.load(TRUCK, town("").write(folder), _ -> {});
     Service first = rig.serve(_ -> {});
     rig.ok("POST /v1/traffic", "1,5,closed");
     first.close();
-    rig.loader(2, _ -> {})
-        .load(town("").way(5, "highway=primary", 1, 5).read(folder), List.of(), true);
+    MapText opened = town("").way(5, "highway=primary", 1, 5);
+    rig.loader(2, _ -> {}).load(opened.read(folder), List.of(), true);
+    Space car = rig.space();
+    try (Mirror mirror = car.mirror(1 << 24, RoadIndex.TABLES)) {
+      mirror.fresh(Writer.PATIENCE).join();
+      List<TrafficRow> opening = List.of(new TrafficRow(1, 5, TrafficRow.OPEN));
+      var saving =
+          new Writer(
+                  open(car, mirror),
+                  Optional.empty(),
+                  (index, wanted) -> index.rows(wanted).weights(opening, false),
+                  MirrorView::compute,
+                  AsyncSpace::write)
+              .write(_ -> {});
+      for (int run = 0; run < 20; run++) {
+        car.write(Steer.NOTHING);
+        car.freshVersion();
+      }
+      new ProfileList(rig.node.client(), FeedRig.SPACE, _ -> {}).settleSideRoads();
+      saving.join();
+    }
     rig.serve(_ -> {});
-    rig.ok("POST /v1/traffic", "1,5,open");
     assertThat(rig.changes()).isEmpty();
     assertThat(trucksTraffic()).isEmpty();
+  }
+
+  private SpaceLink.Open open(Space space, Mirror mirror) {
+    var client = rig.node.client().client();
+    return new SpaceLink.Open(
+        "",
+        space,
+        mirror,
+        new Backlog(System::nanoTime, Duration.ofSeconds(3)),
+        new GrowthBudget(new NodeRooms(client, space.spec())),
+        MeridianSpace.blueprint(space.spec()),
+        Cursors.of(client, space.spec()),
+        Currency.of(space, mirror));
   }
 
   @Test
