@@ -102,7 +102,7 @@ A truck's live speed is capped at its top speed. Never letting traffic beat the 
 I took its passing for proof, and then planted three bugs: a copy that ignores its token, a fresh lookup that accepts the run before, and a writer that does not wait for a move. It passed with each, since the services' copiers mend the harm before it looks.
 So each has a test that fails with it. `RivalCopiersTest` runs no service, and requires after every late or repeated copy that the truck is just as the car was at the recorded run. `ProfilesTest` looks right after each reply, and writes to a gained road while nobody has moved its closure. Pausing the move's rule was no way to test that, since it stops all runs. No test forces a lookup into that moment.
 
-`tools/profiles-storm.py` looks each row up for every profile right after its reply, on three nodes and three services. In 3 minutes, with 7 kills, 17 pauses, 7 releases and a van's load, none of 3,750 lookups was wrong.
+`tools/profiles-storm.py` looks each row up for every profile right after its reply, on three nodes and three services. On the first version of this design, in 3 minutes with 7 kills, 17 pauses, 7 releases and a van's load, none of 3,750 lookups was wrong.
 
 With the first design, on three real nodes with two services, four feeds sent 163,000 rows and incidents to Utrecht while a van was loaded. A node and a service were killed as it joined the feed. Car, truck and van all ended with exactly the 21,576 changed edges that the feeds had sent.
 
