@@ -41,7 +41,9 @@ class FormatsTest {
           5,
           "files1-partitions5-backups4-connections3-peers4.txt",
           6,
-          "files1-partitions6-backups5-connections3-peers4.txt");
+          "files1-partitions6-backups5-connections3-peers4.txt",
+          7,
+          "level7.txt");
 
   @ParameterizedTest
   @CsvSource({
@@ -68,13 +70,13 @@ class FormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6})
+  @ValueSource(ints = {4, 5, 6, 7})
   void aReleasedLevelKeepsItsShapesAndAllElseIsMarkedAsLater(int level) throws IOException {
     var released =
         new ReleasedShapes(level, Files.readAllLines(FOLDER.resolve(LISTS_BY_LEVEL.get(level))));
     assertThat(released.differencesFrom(encodedTypes()))
         .as(
-            "Never change a released field. Add a field or a case, marked @Since(7); see docs/internals/formats.md")
+            "Never change a released field. Add a field or a case, marked @Since(8); see docs/internals/formats.md")
         .isEmpty();
   }
 

@@ -52,13 +52,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every build must serve a map that 0.5.0 or 0.6.0 loaded and released again, with its doors,
+ * Every build must serve a map that 0.5.0 or a later release loaded and released again, with its doors,
  * gates, street names, way ids, zone, expiring speeds and incidents.
  */
 @Timeout(120)
 class FeedsFixtureTest {
   private static final String FIXTURE = "fed-space-5.zip";
-  private static final String NEWEST_FIXTURE = "fed-space-6.zip";
+  private static final String LEVEL_6_FIXTURE = "fed-space-6.zip";
+  private static final String NEWEST_FIXTURE = "fed-space-7.zip";
   private static final String ROAD_WORKS = "[2,1,\"closed\"]";
   private static final String LASTING_SPEED = "[1,2,40030]";
 
@@ -66,7 +67,7 @@ class FeedsFixtureTest {
 
   /** Deadlines follow the wall clock, so only the state after them is the same on every date. */
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
+  @ValueSource(strings = {FIXTURE, LEVEL_6_FIXTURE, NEWEST_FIXTURE})
   void itsFeedsGoOn(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
@@ -89,7 +90,7 @@ class FeedsFixtureTest {
 
   @Test
   void untilTheUpgradeIsFinalizedMapsAreReleasedOnItsRules() throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + NEWEST_FIXTURE).toURI());
+    Path zip = Path.of(getClass().getResource("/" + LEVEL_6_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var rig = new FeedRig(Embedded.start(folder.resolve("node"), 6))) {
       Restore.from(
@@ -114,7 +115,7 @@ class FeedsFixtureTest {
 
   @Test
   void untilThenLookupsGoOnThroughAReleaseThatDropsAClosedRoad() throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + NEWEST_FIXTURE).toURI());
+    Path zip = Path.of(getClass().getResource("/" + LEVEL_6_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var rig = new FeedRig(Embedded.start(folder.resolve("node"), 6))) {
       Restore.from(
@@ -163,7 +164,7 @@ class FeedsFixtureTest {
   @ValueSource(ints = {6, 7})
   void anIncidentDoesNotFollowItsIdsToAnotherRoad(int level) throws Exception {
     Path zip =
-        Path.of(getClass().getResource("/" + (level == 6 ? NEWEST_FIXTURE : FIXTURE)).toURI());
+        Path.of(getClass().getResource("/" + (level == 6 ? LEVEL_6_FIXTURE : FIXTURE)).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var rig = new FeedRig(Embedded.start(folder.resolve("node"), level))) {
       Restore.from(
@@ -205,7 +206,7 @@ class FeedsFixtureTest {
    * A restriction sends cars from 1 along 2-3-4, and they may turn round at 3 only if they must.
    */
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
+  @ValueSource(strings = {FIXTURE, LEVEL_6_FIXTURE, NEWEST_FIXTURE})
   void aCarTurnsRoundAtAClosureOnAMapOfAnyRelease(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);

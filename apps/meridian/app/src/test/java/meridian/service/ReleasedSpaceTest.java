@@ -54,7 +54,8 @@ class ReleasedSpaceTest {
 
   private static final String LEVEL_4_FIXTURE = "loaded-space-4.zip";
   private static final String LEVEL_5_FIXTURE = "loaded-space-5.zip";
-  private static final String NEWEST_FIXTURE = "loaded-space-6.zip";
+  private static final String LEVEL_6_FIXTURE = "loaded-space-6.zip";
+  private static final String NEWEST_FIXTURE = "loaded-space-7.zip";
 
   private static final String SPACE = "meridian";
   private static final int SIDE = 45;
@@ -66,7 +67,7 @@ class ReleasedSpaceTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, LEVEL_5_FIXTURE, NEWEST_FIXTURE})
+      strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, LEVEL_5_FIXTURE, LEVEL_6_FIXTURE, NEWEST_FIXTURE})
   void answersAsTheReleaseDid(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);

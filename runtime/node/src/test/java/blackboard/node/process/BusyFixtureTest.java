@@ -55,7 +55,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class BusyFixtureTest {
-  /** By the format of their partitions: from 0.1.0 to 0.6.0. */
+  /** By the format of their partitions: from 0.1.0 to 0.7.0. */
   static final List<String> FIXTURES =
       List.of(
           "busy-node-1.zip",
@@ -63,7 +63,8 @@ class BusyFixtureTest {
           "busy-node-3.zip",
           "busy-node-4.zip",
           "busy-node-5.zip",
-          "busy-node-6.zip");
+          "busy-node-6.zip",
+          "busy-node-7.zip");
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int CHAINS = 8;
