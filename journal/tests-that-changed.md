@@ -166,7 +166,7 @@ It read every line that had been changed or removed in a test since the fourth r
 | `ProfilesTest` | One case moved to a space with doors, and a new one mends a space without. |
 | All others | They only follow new signatures, or add cases. |
 
-## Changed with profiles and the mesh, and not yet read by another
+## Changed with profiles and the mesh
 
 - The new `OverloadedMeshTest` began with a guessed bound of 1,000 dials, which its author raised to 1,800 after it failed. The mesh made 5,130 before the fix and 1,227 after.
 - `scripts/check-routes.py` skips a restriction into a way that nobody can enter.
@@ -176,7 +176,7 @@ It read every line that had been changed or removed in a test since the fourth r
 - `ManualTest` expects the rule of the new example on parts.
 - The audit's sample record gained the profiles and the tuples in doubt. Its followed bank was recorded anew, since that workload now has a standby and is protected. `backup-instant` judges as before, and its doctored records are the same.
 
-## Changed with the feed's one home, and not yet read by another
+## Changed with the feed's one home
 
 | Test | Change |
 |---|---|
@@ -184,3 +184,31 @@ It read every line that had been changed or removed in a test since the fourth r
 | `ProfilesTest` | A road that the car gains is checked at once, for the car too, and again when the car loses it. A lookup that took its `min_run` from `profile_runs` is now a fresh one, since replies lack that field. |
 | `OpenRecordsTest` | A mend's marks are no longer among what a writer may send. |
 - `LeadsTest` passes the same cases through `Leads.pays`'s new arguments. `HttpPoolTest` no longer expects an empty body with a failed connection, since that now tells the cause.
+
+## A fifth reader
+
+This model wrote none of these changes. It read the two sections above, and every line that had been changed or removed in a test since the last reading. None needed to be restored.
+
+`OverloadedMeshTest` replaced nothing, so the question was what its raised bound still catches. Each part of the cure was switched off in turn, with the test's seed:
+
+| The mesh | Dials | Under 1,800? |
+|---|--:|---|
+| Whole, with the seeds 3, 4 and 5 | 1,188, 1,388 and 1,326 | Yes |
+| Without the limits on bridges and detours | 2,458 | No |
+| Without patience for unneeded links | 1,547 | Yes |
+| Without the limit on handshakes | 1,186 | Yes |
+
+So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 catches the main cause. A bound that caught the lost patience would be within the spread of the seeds.
+**The other two parts have no test.** No count of dials can guard the limit on handshakes, which only delays them.
+
+| Test | Verdict |
+|---|---|
+| `SharedFeedTest`, for the tests of mends | Stricter. It has overlaps, late copies and late repeats too, and compares every profile with a model at once, where they waited for agreement. |
+| `ProfilesTest` | Stricter, apart from the use of `profile_runs`, which has gone. No test now asks for a profile's `min_run` with `stale=ok`. |
+| The outside script's wait of 5 s | It was weaker than what it replaced, and so was the promise. Both are strict again, since a fresh lookup now waits for the car's traffic. |
+| `check-routes.py` | Nearly as strict. No route can break a ban on turning into a way that it cannot enter. But the script also skips an `only_` turn into a way that just this vehicle may not use, so it accepts any other exit there. |
+| `LevelGatesTest`, `ArchitectureTest` | Sound. `Archive` compares levels only to refuse a later release's files, and the new modules add no cycle. |
+| `AccessTest`, `ManualTest`, the seeds with a follower | Stricter: they only add cases. |
+| The audit's `backup-instant` and `release-exact` | As strict. The first was only moved into a function. The second gives a release its 120 s for each map, and one map still gets 120. |
+| `HttpPoolTest` | As strict on statuses. It no longer expects a failure to have an empty body, since that now gives the reason. |
+| `LeadsTest`, `ArchitectTest`, `OpenRecordsTest`, `SimNode`, `HostCluster` | They follow new signatures, add cases, or drop a form that has gone. The old expectations stand. |
