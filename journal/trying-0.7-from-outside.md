@@ -11,12 +11,12 @@ Each had a control that passed. A general load found the second and the fifth; t
 |---|---|---|---|
 | Tasks changed a constant, so equal inputs gave other results. | A constant `Collector`, or three rarer forms, of 56 tried | Initializers were not guarded, and the JDK's own functions were trusted. | Mended |
 | An overloaded node exited. | A pause of a second, in 4 runs of 4 | The gate asked whether a caller had given up, and that question could throw. | Mended |
-| A road stayed closed for cars and open for trucks, or the reverse. | Two requests at once: 38 edges of 200 | Each space chose its own order. | Mended within seconds, and the manual admits the interval |
+| A road stayed closed for cars and open for trucks, or the reverse. | Two requests at once: 38 edges of 200 | Each space chose its own order. | Mended by [one home for the feed](#the-feeds-one-home) |
 | A truck ignored `oneway:motorcar`, `maxheight:lanes`, `hgv_articulated` and `maxweight:goods`. | 74 sets of tags, for five profiles | Only some checks asked the keys that bar it. | Mended |
 | A new profile kept an old speed over a newer one. | A feed with `observed_at` during the load: 60 and 130 edges of 20,000 | A copy that kept the newer row's time passed for that row. | Mended |
 | A follower went on, though no later state could be restored. | One deleted part of a large step | It looked only for its base's parts. | Mended |
 | A fresh lookup for a truck gave an older weight than had been confirmed. | Services paused for 1 to 3 s, in 4 runs of 4 | The mend for the third find wrote what it had read, whatever had come since. | Mended; the script then passed twice |
-| A van drove over a closed road that only trucks may use. | Loading it after the closure | Only the car's traffic is copied, and the car lacks that road. | Mended, with a [remainder](../docs/known-issues.md#wrong-answers) |
+| A van drove over a closed road that only trucks may use. | Loading it after the closure | Only the car's traffic is copied, and the car lacks that road. | Mended |
 
 The seventh shows the usual price of a mend that runs in the background: it is one more writer, and nothing orders it with the others.
 
@@ -55,6 +55,40 @@ In the second, a restarted node needed 27 s to read 26 MiB, and had not caught u
 
 These faults have yet to be dealt to 0.7.0: `reboot_all`, `cut_one_way`, `restore`, `forgetful_majority`, `lose_for_long`, `lose_for_good`, `lose_two`, `lose_two_of_five`, `damage`, `cut_pairs`, `pause_service`,
 `drained_returns`, `removed_returns`, `pause_briefly`, `outrun_follower`, `earlier_folder`, `power_one`, `stall_disk` and `fill_heap`. `rolling_restart` did not end.
+
+## Repartitioning
+
+It was tried on its branch, and [left out of the release](repartitioning.md). Java and HTTP clients kept their own records through 57 switches, in spaces that ran freely, in runs and in tiers.
+At a drawn step the command was killed or paused, a client was paused, a node or all nodes were killed, or a rival began. Nothing was lost, doubled, stale or out of order.
+That covers keyed repeats, takes, leases, retries, watches, timers, expiry, an index, merges, mirrors and a continuous backup. Named tokens, full nodes, large tuples, deploys and rollbacks held in trials of their own.
+
+| What happened | Cause |
+|---|---|
+| A scan in two parts, with a switch between them, gave 573 of 1,000 rows, and 218 of those twice. | A part was a range of the present partitions. |
+| Running Meridian services refused for good all traffic that needed room. | They asked the nodes about the old space. |
+| By reading, Meridian's Kafka readers would have stopped. | The space's id was its lasting name. |
+| After 33 switches, Meridian refused every lookup. | The jumps in its runs added up to what marks a loss. |
+| A repeated completion was told that its lease had run out. | A lease had another text after the switch. |
+
+All five were in code that had assumed a space's id, count or versions to be fixed, and none in the switch itself. Kafka, regional services and a standby were not tried.
+
+## The feed's one home
+
+Five writers each owned some of 72 roads, which releases gave to cars and took away. After each reply a writer looked its roads up afresh for every profile, and compared them with a model.
+They sent weights, speeds by edge and by way with `ttl` and `observed_at`, and incidents, while old requests were repeated under their keys.
+
+| What happened | It took | Cause | Since |
+|---|---|---|---|
+| A repeated incident closed its roads again, though it had been deleted. | A release that gave the car one of them. The model found it. | The retired map refused the repeat, which then passed for new. | Mended |
+| A road came back closed after no map had had it, and a trucks' road kept its time at ten times the length. | Two releases. It was suspected from the code. | Nothing judged the side roads at a profile's own release. | Mended |
+
+| What held | Under | Judged |
+|---|---|---|
+| Two regional services, without repeats of incidents | Six restores of the car, a van that was dropped and loaded, a loader killed at the switch, and faults of nodes and services | 1,462 writes and 9,057 lookups |
+| A van that is like the car, on Monaco with 16 partitions | Whole-map feeds, a release, paused services and a kill | 192,480 pairs were equal. |
+| Services with the roles `read` and `write` | Two releases | With only `read` services running, a truck's fresh lookups get 503, as the manual now says. |
+PF3
+Kafka with profiles, a map larger than a city, and cut links were not tried.
 
 ## Wrong turns
 

@@ -49,7 +49,8 @@ class FormatsTest {
   @CsvSource({
     "4, 4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5",
     "5, 00a7b09ebba7d994624a3181c5d164aa5998b3ee1f6df8e557134135a7b1e217",
-    "6, 4ec8bcc763d7f48f968060eb8f4050b650709c93726c8315a5ee60466130515a"
+    "6, 4ec8bcc763d7f48f968060eb8f4050b650709c93726c8315a5ee60466130515a",
+    "7, 5bc56f4819d56c65832e5c98147ed3300c10defe58f60abe6a046971f0ae2c0d"
   })
   void aReleasedListIsNeverEdited(int level, String digest) {
     assertThat(FOLDER.resolve(LISTS_BY_LEVEL.get(level))).hasDigest("SHA-256", digest);
