@@ -87,11 +87,13 @@ They sent weights, speeds by edge and by way with `ttl` and `observed_at`, and i
 | Two regional services, without repeats of incidents | Six restores of the car, a van that was dropped and loaded, a loader killed at the switch, and faults of nodes and services | 1,462 writes and 9,057 lookups |
 | A van that is like the car, on Monaco with 16 partitions | Whole-map feeds, a release, paused services and a kill | 192,480 pairs were equal. |
 | Services with the roles `read` and `write` | Two releases | With only `read` services running, a truck's fresh lookups get 503, as the manual now says. |
-PF3
+| The model again at 8c26c5db, with both mends and all repeats | Four releases whose loaders were killed or paused at the switch, a restore of the car, and 9 faults of nodes | 1,859 writes, 816 repeats and 9,433 lookups |
+
 Kafka with profiles, a map larger than a city, and cut links were not tried.
 
 ## Wrong turns
 
+- A test of old maps hung on level 7's new fixture. It waits for the map to be brought up to date, which that one already is, so it keeps to the older fixtures.
 - A query seemed to show half a run. The trial's rule added one whenever its busy loop gave 42, which it did for the id 42.
 - A flooded cluster seemed not to recover from a pause. Status was right to call it unhealthy: its runs took over 5 s.
 

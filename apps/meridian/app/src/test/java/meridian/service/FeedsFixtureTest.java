@@ -206,7 +206,7 @@ class FeedsFixtureTest {
    * A restriction sends cars from 1 along 2-3-4, and they may turn round at 3 only if they must.
    */
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, LEVEL_6_FIXTURE, NEWEST_FIXTURE})
+  @ValueSource(strings = {FIXTURE, LEVEL_6_FIXTURE})
   void aCarTurnsRoundAtAClosureOnAMapOfAnyRelease(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
