@@ -52,8 +52,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every build must serve a map that 0.5.0 or a later release loaded and released again, with its doors,
- * gates, street names, way ids, zone, expiring speeds and incidents.
+ * Every build must serve a map that 0.5.0 or a later release loaded and released again, with its
+ * doors, gates, street names, way ids, zone, expiring speeds and incidents.
  */
 @Timeout(120)
 class FeedsFixtureTest {

@@ -67,7 +67,14 @@ class ReleasedSpaceTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, LEVEL_5_FIXTURE, LEVEL_6_FIXTURE, NEWEST_FIXTURE})
+      strings = {
+        FIXTURE,
+        TIERED_FIXTURE,
+        LEVEL_4_FIXTURE,
+        LEVEL_5_FIXTURE,
+        LEVEL_6_FIXTURE,
+        NEWEST_FIXTURE
+      })
   void answersAsTheReleaseDid(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);

@@ -37,13 +37,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Every build must open a folder and a backup in which 0.5.0 or a later release stored what began with level
- * 5: indexes, grown nested records, retries, stacks, tokens, writes' plans and connectors'
- * progress.
+ * Every build must open a folder and a backup in which 0.5.0 or a later release stored what began
+ * with level 5: indexes, grown nested records, retries, stacks, tokens, writes' plans and
+ * connectors' progress.
  */
 @Timeout(120)
 class Level5FixtureTest {
-  private static final List<String> FIXTURES = List.of("new-forms-5.zip", "new-forms-6.zip", "new-forms-7.zip");
+  private static final List<String> FIXTURES =
+      List.of("new-forms-5.zip", "new-forms-6.zip", "new-forms-7.zip");
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofHours(1);
   private static final int PARTITIONS = 2;
