@@ -2,6 +2,49 @@
 
 ## 1. The outside check
 
+`audit/run --power --release DIR`, with 0.6.0 in `DIR`, was run by a model that wrote none of the product. [promises.md](../tools/audit/promises.md) lists each promise with its check, and those that have none.
+Five verdicts were added after the rehearsal began: `profile-fresh`, `profiles-agree`, `in-doubt`, `standby` and `protected`.
+
+| Run | Commit | Seed | Cores | Calls | Faults | Kept | Broken |
+|---|---|--:|--:|--:|---|--:|---|
+| The rehearsal | 31a4050d | 291072 | 16 | 1,482,644 | The upgrade, and 37 of 41 | 85 of 92 | `progress`, `partial-cut`, `rush-rate` |
+| **The whole check** | 8c26c5db | 819737 | 24 | 1,484,123 | The upgrade, and all 41 | 97 of 98 | `rush-rate` |
+
+**No run saw a lost or doubled tuple, or a wrong answer.**
+
+### The whole check
+
+It took 38 minutes, of which the verdicts took 6. The cluster was healthy within 31 s of each fault's end. A core that was sampled was about 80% busy.
+It judged 12 releases of three profiles, 6 tuples in doubt, four instants of a continuous backup, a promoted standby, 7,505 rows that expired and 2,348 journeys.
+
+**`rush-rate` was broken:** 6 of the 54 seconds between faults were short, where 2 are allowed. They lay in the load's first nine seconds, when every process was a cold one of 0.6.0.
+Updates then waited up to 3.4 s, and lookups were in time. No later second between faults was short, and 52 of the 54 disturbances began at the whole rate. The check was left as it is.
+Faults follow each other so closely that this verdict has under a minute to judge, and half of that is on the old release.
+
+**The standby ended twice,** which no verdict forbids. It exits when any node with one of its replicas is out of disk or memory, as in `fill` and `fill_heap`, though the disk was full for only 9 s.
+The workload started it again, and its promoted state was right. This is now a [known issue](../docs/known-issues.md#work-that-stops).
+
+### The rehearsal
+
+Its 16 cores were its own, but not idle: while the other 16 were full, the host took a fifth of each, and the nodes often waited for a core over 80% of the time.
+In its first quarter of an hour, a trial of the new workloads and the checkers' tests shared those cores, at a low priority.
+
+After 40 minutes, time ran out before `split`, `cut_one_way`, `earlier_folder` and `restore`. The cluster recovered from each of the others.
+
+| Verdict | What was seen | Cause |
+|---|---|---|
+| `progress`, broken | Two releases of a map did not end in two attempts of 120 s each. | The first attempt met `finalize`, a full disk and a reboot of all nodes, in which fresh lookups took 6 to 36 s. The second came straight after, at about 0.4 s a run. A release of the town by hand then found that it had switched before it was killed, and itself took 77 s. So it was slow, and not stuck. |
+| `expiry`, `incidents` and `release-pages`, untested | No violation, but no release after `finalize` | A workload gives a step up once it has timed out. |
+| `partial-cut`, broken | No scan of the pots began and ended within the 15 s of `cut_pairs`. | Not the cut. That space's runs took 2 to 3.6 s in it, as they did just before and after. A scan took 4.5 to 6.7 s, and the client hangs up after 1 to 3 s on most tries. One scan began 0.5 s before the cut, and succeeded 10 s into it. |
+| `rush-rate`, broken | 6 of 56 seconds between faults were short. | They lay in the first eight, on cold processes of 0.6.0. |
+| `recovery`, untested | Four faults were not dealt. | |
+
+No check was changed for these. The first and third are the known slowness on saturated cores.
+In two samples of the nodes' threads, compiling took over a third of their CPU. A node restarts about every half minute here.
+
+The new workloads had three trials of their own, with no wrong answer. In one, on five cores at a load of 120, adding a profile outlasted two attempts of 120 s. That load uses about 30 s of CPU, and took 46 s in the whole check.
+There a node also once refused Meridian's new rules, as having run for over 5 s of processor time at their start. The service's later attempt succeeded.
+
 ## 2. The scripts for earlier bugs
 
 ## 3. The simulator

@@ -212,3 +212,4 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 | The audit's `backup-instant` and `release-exact` | As strict. The first was only moved into a function. The second gives a release its 120 s for each map, and one map still gets 120. |
 | `HttpPoolTest` | As strict on statuses. It no longer expects a failure to have an empty body, since that now gives the reason. |
 | `LeadsTest`, `ArchitectTest`, `OpenRecordsTest`, `SimNode`, `HostCluster` | They follow new signatures, add cases, or drop a form that has gone. The old expectations stand. |
+- The audit's new workload for profiles allows a release 120 s for each of its three maps, where a lone map has 120 s. That was set before its first run among the other workloads. No older limit changed.
