@@ -2,13 +2,14 @@
 
 ## 1. The outside check
 
-`audit/run --power --release DIR`, with 0.6.0 in `DIR`, was run by a model that wrote none of the product. [promises.md](../tools/audit/promises.md) lists each promise with its check, and those that have none.
+`audit/run --power --release DIR --minutes 15`, with 0.6.0 in `DIR`, was run by a model that wrote none of the product. [promises.md](../tools/audit/promises.md) lists each promise with its check, and those that have none.
 Five verdicts were added after the rehearsal began: `profile-fresh`, `profiles-agree`, `in-doubt`, `standby` and `protected`.
 
 | Run | Commit | Seed | Cores | Calls | Faults | Kept | Broken |
 |---|---|--:|--:|--:|---|--:|---|
 | The rehearsal | 31a4050d | 291072 | 16 | 1,482,644 | The upgrade, and 37 of 41 | 85 of 92 | `progress`, `partial-cut`, `rush-rate` |
 | **The whole check** | 8c26c5db | 819737 | 24 | 1,484,123 | The upgrade, and all 41 | 97 of 98 | `rush-rate` |
+| A repeat after two later fixes | 25af39f9 | 575509 | 24 | 500,155 | 16, without the upgrade | 92 of 92 | None |
 
 **No run saw a lost or doubled tuple, or a wrong answer.**
 
@@ -23,6 +24,15 @@ Faults follow each other so closely that this verdict has under a minute to judg
 
 **The standby ended twice,** which no verdict forbids. It exits when any node with one of its replicas is out of disk or memory, as in `fill` and `fill_heap`, though the disk was full for only 9 s.
 The workload started it again, and its promoted state was right. This is now a [known issue](../docs/known-issues.md#work-that-stops).
+
+### The repeat
+
+Two fixes followed the whole check: a6b917f6 for a regional service's searches, and dcb7facc for a replica that had lacked room. There was no time for another whole run, and the whole check had noticed neither bug.
+The repeat had every workload, and took 15 minutes. It began on this release, and no second between faults was short, not even the first. The standby ended once more, for lack of memory.
+
+```sh
+audit/run --power --minutes 5 --faults pause_service,cut_service,kill_service,cut_clients,fill_heap,fill,kill_one,kill_majority,power_all,cut_pairs,wipe,lose_two,add_and_drain,lose_two_of_five,drained_returns,removed_returns
+```
 
 ### The rehearsal
 
