@@ -91,6 +91,13 @@ None holds tuples in doubt, a second profile or a timetable.
 
 ## 5. The main job
 
+**The ten minutes narrowly failed.** 28ded694 ran once on 32 cores, with 50 million edges of the new seed 70913, at 160,000 updates and 200,000 lookups a second.
+Its p99s were **1,073** ms for freshness, 92 for acknowledgements and **20.4** for lookups. No request failed, and all 1,720 checked answers were exact.
+The cores waited 528 s for their host, against 2 to 17 s in the shorter runs. That is the likely cause, but no second run was made, so this release has no passing run of ten minutes.
+
+0e158ee9 ran three times in turn with 4c10362a, for 40 s at each rate, and all 576 checked answers were exact. Both passed every run at 40,000. At 180,000 the new build passed one, and the old none.
+It uses fewer cores and is fresher under heavy load. **It is slower in places:** three delays at 40,000, `short-hot`, the bank and leases. [The journal](the-main-job-at-0.7.md#the-release-candidate) has every run.
+
 ## 6. A fresh clone, and the release archive
 
 Both ran on six shared cores, at a load of 55 to 110, so their times say little. Maven had its dependencies already.
