@@ -57,6 +57,48 @@ There a node also once refused Meridian's new rules, as having run for over 5 s 
 
 ## 2. The scripts for earlier bugs
 
+**No script showed a new bug, but this part was not whole.** Five scripts did not run, five could not tell, and most met only an earlier commit.
+They shared 4 to 14 cores with other work, at a load of 50 to 185. Each ran in a network namespace of its own, as a rule once, so a pass of one that races proves little.
+Losses and wrong answers went first, and so met the oldest commits: 31a4050d is from before profiles came to follow one feed. Only six of Meridian's were repeated after that.
+
+| Folder, or commit | Scripts | Hold | Fail | Cannot tell | [Retired](retired-scripts.md) | Did not run |
+|---|---|---|---|---|---|---|
+| `findings` | 13 | 8 | 1 | 0 | 0 | 4 |
+| `open-bugs` | 168 | 156 | 5 | 1 | 6 | 0 |
+| `bugs` | 203 | 194 | 2 | 4 | 2 | 1 |
+| `faults` | 34 | 33 | 1 | 0 | 0 | 0 |
+| All | 418 | 391 | 9 | 5 | 8 | 5 |
+| Last run on 31a4050d | 180 | 179 | 1 | 0 | 0 | 0 |
+| Last run on c87534ef | 78 | 72 | 3 | 3 | 0 | 0 |
+| Last run on 8c26c5db | 44 | 43 | 1 | 0 | 0 | 0 |
+| Last run on 0a1c911e | 103 | 97 | 4 | 2 | 0 | 0 |
+
+Those that hold include eight that were [adapted](retired-scripts.md). The 37 maps count as one script; it outlasted the runner's 20 minutes after 35, and the last two ran apart.
+Seven are cases of `faults/programs` that give no verdict by their exit code, and count because they ran to their end.
+Trial patches, models, benchmarks, fuzzers and probes in `harness` folders, `herd`, `overfill` and two JUnit files are no such scripts, and were not run. Nor was `tools/known-issues`.
+
+| Fails | As |
+|---|---|
+| `keyed-lease`, `known-K51`, `known-K52`, `known-H3`, `known-K81-slow-reach-with-zones` | The known issues `keyed-write-in-runs-needs-home`, `keeper-lost`, `room-is-not-enough`, `full-run-refuses-takes` and `slow-reach-with-zones` |
+| `known-K3`, `known-K27-legs-at-scrap-differ` | Limits: old copies on a majority of disks, and a stop on a one-way dead end. `tools/bounds` has the edge of each. |
+| `known-C5` | Twice its tasks had not ended in time, and no node died. It is known to fail on starved cores, and 0.6.0 failed beside it. |
+| `programs/watermark` | One event of 300,000 counted as late that was not. That order [is no promise](order-at-a-key.md#the-watermark), since the watermark is at another key. It was not compared with 0.6.0. |
+
+Two more failed once, and count as holding. `known-H1` had not stopped its four tasks after a minute, and `parking-fills-heap` had parked 1.3 of 1.76 million tasks when its time was up.
+With 14 cores in place of six, each held, and took as long as 0.6.0 beside it. Neither ran on 0.6.0 under the first load, so starvation is the likely cause and not a proved one.
+
+| Cannot tell | Why |
+|---|---|
+| `remove-misses-growth`, a loss | Three times its fault came too soon, and nodes 1 and 3 saved nothing. Its node 3 took over 30 s to get there. **This is untraced,** and was not compared with 0.6.0. |
+| `drain-cancel` | The drain ended before the cancel. |
+| `known-K81-backup-fails-in-roll` | The roll outlasted the snapshot's minute. |
+| `kept-jars` | Its clock stopped it after 62 of 80 deploys. No node had ended. |
+| `autoscale-removes-live-machine` | It never reached its first removal, as in the last check. |
+
+Ten others gave no verdict at first, and held when run again. Most had waited in vain for a start or a `meridian load`, which takes 23 s of CPU for three vertices, in 0.6.0 too.
+
+**Did not run to their end:** the four of `findings/overload`, which need idle cores, and `replies-never-swept`, which takes 15 minutes. So no script here has checked this release's mends for overload.
+
 ## 3. The simulator
 
 ## 4. Stored data and programs of earlier releases

@@ -22,3 +22,22 @@ These fail or give no verdict on 0.7.0 as they are written. Each was run again w
 |---|---|
 | `known-K13-node-kill-loses-unsent-take`, `known-K13-dead-taker-loses-tuple` | They look only in the bag, and the tuples are now [in doubt](../docs/commands.md#tuples-in-doubt). With that list, none of 60,000 was missing after three kills of a node, and each of three dead takers' jobs could be returned and taken. |
 | `rollback-join-grafts-field`, `rollback-moved-row-loses-field` | Their rollback is now refused, since a rule can see two records with newer fields. With `keep_fields=true`, the tasks that would misplace a field are parked, and no value is lost. They need no older release: their `OLD` is a program's text. |
+
+## In the last check of 0.7.0
+
+Eight are retired, since each needs a process below level 6 to work beside this release.
+
+| Needs | Scripts |
+|---|---|
+| A command or node of 0.4.0 | `known-K28`, both `known-K29`, both `known-K30`, and `finalize-trusts-node-at-old-address` |
+| A node of 0.2.0 | `remove-takes-old-release-for-dead`, `half-upgrade-silent` |
+
+`old-backup-quota` and `old-map-reach-gets-500` need an old release only to make their data, and held. These eight were adapted, and held. Nobody else has checked the changes.
+
+| Script | Change |
+|---|---|
+| The two rollbacks above | `keep_fields=true` |
+| The two `known-K13` above | They failed as written. `node-kill-leaves-takes-in-doubt` and `dead-taker-leaves-tuple-in-doubt`, in `tools/bounds`, ran in their place. |
+| `kafka-successor-goes-back`, `kafka-replay-reopens-road` | The proxy passes `/v1/feed-end` on, so the reader dies at its first rows. |
+| `known-K19` | No reader may have read the new topic before its group is reset. The script then resets it. |
+| `old-closure-stays` | It finalizes, and no longer takes a warning in place of the fix. |
