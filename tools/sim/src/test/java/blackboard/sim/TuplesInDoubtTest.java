@@ -12,6 +12,7 @@ import blackboard.client.Restore;
 import blackboard.client.Stats;
 import blackboard.client.takes.Handover;
 import blackboard.sim.HandoversTest.Count;
+import blackboard.sim.HandoversTest.Event;
 import blackboard.sim.HandoversTest.Mail;
 import blackboard.sim.HandoversTest.Office;
 import blackboard.sim.HandoversTest.Sum;
@@ -210,6 +211,28 @@ class TuplesInDoubtTest {
     assertThat(listed(copy(2))).containsExactlyElementsOf(all);
     assertThat(returnAll(script.space).count()).isEqualTo(2500);
     assertThat(stored(script.space)).containsExactlyElementsOf(all);
+  }
+
+  @Test
+  void aWatchSeesAReturnedRowThatATaskOfTheSameRunReplaces() {
+    begin(true, false);
+    int returned = 0;
+    for (long key = 0; key < 10; key++) {
+      holdAll(List.of(new Count(key, 100))).forEach(Handover::leaveInDoubt);
+      script.runFor(10 * SECONDS);
+      String cursor = script.await(script.space.watch(Match.of(Count.class)));
+      var resolved = script.space.resolveInDoubt(Optional.empty(), false);
+      script.await(script.space.write(new Event(key, key)));
+      script.await(resolved);
+      script.finish();
+      if (script.readAll(Count.class).contains(new Count(key, 101))) {
+        returned++;
+        assertThat(script.await(script.space.poll(cursor, Count.class, Duration.ZERO)).tuples())
+            .containsExactly(new Count(key, 100), new Count(key, 101));
+      }
+      script.await(script.space.take(Match.of(Count.class), 10, Duration.ZERO));
+    }
+    assertThat(returned).isPositive();
   }
 
   private void begin(boolean inRuns, boolean keyed) {
