@@ -101,6 +101,18 @@ Ten others gave no verdict at first, and held when run again. Most had waited in
 
 ## 3. The simulator
 
+The check asks for 100,000 new seeds. When this was written, 65,000 had run, in order from 1700000000: the first 40,000 on 4e79c2fef, and the other 25,000 on 0a1c911e7. Six failed. None of them ran on the last commit, 8398b5165, whose one fix passed 400 other seeds.
+
+| Seed | What it showed | Cause | Outcome |
+|---|---|---|---|
+| 1700047449, 1700053054 | Promise 1 broke: a watch missed a value. The tuples were right. | [A row that an operator returned](bugs/watch-misses-returned-row.md) passed for a task's store, and the same run replaced it. | Mended in 8398b5165. |
+| 1700015064 | A partition stayed without a leader. | [A replica that had lacked room](bugs/outgrown-replica-misses-new-room.md) never noticed that it had some again. | Mended in 0a1c911e7. |
+| 1700014414 | `promote` waited for good. | [The standby's target had no base yet.](bugs/standby-wants-a-base.md) | Mended. |
+| 1700012426 | A write was refused beside two full disks. | [A move for balance](bugs/move-joins-two-full-disks.md) put one partition on both, for a second. | A known issue. |
+| 1700064419 | After a storm of 20 minutes, a partition refused calls for the whole minute that followed, and its new replica stayed empty. | Not known. It was found in the check's last minutes. | A known issue. |
+
+No checker was changed.
+
 ## 4. Stored data and programs of earlier releases
 
 **All 110 comparisons passed,** with the archive of 8c26c5db. The checker wrote none of the product.
