@@ -109,7 +109,7 @@ The check asks for 100,000 new seeds. When this was written, 65,000 had run, in 
 | 1700015064 | A partition stayed without a leader. | [A replica that had lacked room](bugs/outgrown-replica-misses-new-room.md) never noticed that it had some again. | Mended in 0a1c911e7. |
 | 1700014414 | `promote` waited for good. | [The standby's target had no base yet.](bugs/standby-wants-a-base.md) | Mended. |
 | 1700012426 | A write was refused beside two full disks. | [A move for balance](bugs/move-joins-two-full-disks.md) put one partition on both, for a second. | A known issue. |
-| 1700064419 | After a storm of 20 minutes, a partition refused calls for the whole minute that followed, and its new replica stayed empty. | Not known. It was found in the check's last minutes. | A known issue. |
+| 1700064419 | After a storm of 20 minutes, a partition refused calls for the whole minute that followed, and its new replica stayed empty. | [Abandoned copies clogged the new replica's disk.](bugs/abandoned-images-clog-disk.md) Why calls waited was not shown. | A known issue. |
 
 No checker was changed.
 
