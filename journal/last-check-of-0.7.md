@@ -1,5 +1,18 @@
 # The last check of 0.7.0
 
+**It saw no lost or doubled tuple, but it was not whole, and no part of it ran on the last commit that changes the product.** Fixes kept coming from the check itself, and one machine of 32 cores carried all its parts.
+
+| Part | Result |
+|---|---|
+| 1. The outside check | Whole for the first time: 97 of 98 verdicts kept. Three fixes followed it. |
+| 2. The scripts | 391 of 418 hold, and none shows a new bug. Five did not run, and most ran on earlier commits. |
+| 3. The simulator | Six of 75,000 seeds failed. Two of them showed a watch that missed a value, which is mended. |
+| 4. Stored data | All 110 comparisons passed. |
+| 5. The main job | The ten minutes narrowly missed two limits, and every checked answer was exact. |
+| 6. A clone and the archive | The demo and a small main job passed. |
+
+The run at two billion edges also found [a wrong answer](where-the-time-goes.md#the-fourth-run) in regional services, which is mended. [Repartitioning](repartitioning.md) was left out, since it could not be checked in time.
+
 ## 1. The outside check
 
 `audit/run --power --release DIR --minutes 15`, with 0.6.0 in `DIR`, was run by a model that wrote none of the product. [promises.md](../tools/audit/promises.md) lists each promise with its check, and those that have none.
@@ -101,7 +114,7 @@ Ten others gave no verdict at first, and held when run again. Most had waited in
 
 ## 3. The simulator
 
-The check asks for 100,000 new seeds. When this was written, 65,000 had run, in order from 1700000000: the first 40,000 on 4e79c2fef, and the other 25,000 on 0a1c911e7. Six failed. None of them ran on the last commit, 8398b5165, whose one fix passed 400 other seeds.
+The check asks for 100,000 new seeds. When this was written, 75,000 had run, in order from 1700000000: the first 40,000 on 4e79c2fef, and the others on 0a1c911e7. Six failed. The rest were running on 8398b5165, the last commit that changes the product.
 
 | Seed | What it showed | Cause | Outcome |
 |---|---|---|---|
