@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Meridian
-  version: 0.7.0
+  version: 0.8.0
   description: Exact routes under live traffic. meridian.md explains runs and lookups, meridian-feeds.md the traffic, meridian-timetables.md the journeys, meridian-profiles.md other vehicles, and meridian-osrm.md the paths of OSRM's API.
 servers:
   - url: http://127.0.0.1:7080

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Blackboard
-  version: 0.7.0
+  version: 0.8.0
   description: The tuples of any space, on any node. http.md explains JSON for tuples, errors and retries.
 servers:
   - url: http://127.0.0.1:7101

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>dev.blackboard</groupId><artifactId>blackboard-parent</artifactId><version>0.7.0</version></parent>
+  <parent><groupId>dev.blackboard</groupId><artifactId>blackboard-parent</artifactId><version>0.8.0</version></parent>
   <artifactId>blackboard-examples</artifactId>
 
   <!-- Each example is deployed from its one file. This module only lints them and tests them. -->

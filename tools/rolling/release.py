@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 HOME = Path(__file__).resolve().parents[2]
-COMMITS = {"0.4.0": "26755374", "0.5.0": "5fdb6f22", "0.6.0": "4c10362a"}
+COMMITS = {"0.4.0": "26755374", "0.5.0": "5fdb6f22", "0.6.0": "4c10362a", "0.7.0": "2fb2c5ce"}
 PATIENCE_SECONDS = 600
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rolls a real cluster from 0.6.0 to this build, back, forward again, and finalizes it.
+"""Rolls a real cluster from 0.7.0 to this build, back, forward again, and finalizes it.
 
 Clients and Meridian services of both releases work meanwhile. It fails if any request fails or any
 answer is wrong, and then keeps its folder. docs/internals/testing.md has examples.
@@ -119,9 +119,9 @@ class Upgrade:
         return node
 
     def finalize(self) -> None:
-        require(self.status()["level"] == 6, "the level rose by itself")
+        require(self.status()["level"] == 7, "the level rose by itself")
         self.cluster(self.new, "finalize")
-        require(self.status()["level"] == 7, "the level has not risen")
+        require(self.status()["level"] == 8, "the level has not risen")
         # A fresh teller repeats, at the new level, keyed calls that were made at the old one.
         self.bank.stop_teller(self.new)
         self.bank.start_teller(self.new)
@@ -130,7 +130,7 @@ class Upgrade:
         """It can take no part, on its own folder or on an empty one, and it harms neither."""
         last = self.options.nodes
         data, aside = Path(self.stop(last)["data"]), self.folder.with_name("aside")
-        self.try_old_node(last, "has format 7|was finalized|MalformedException")
+        self.try_old_node(last, "has format 8|was finalized|MalformedException")
         data.rename(aside)
         self.try_old_node(last, "cannot join yet")
         shutil.rmtree(data)
@@ -157,7 +157,7 @@ def parse() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("--old", type=Path, help="0.6.0, unpacked; without this it is built from the history")
+    add("--old", type=Path, help="0.7.0, unpacked; without this it is built from the history")
     add("--nodes", type=int, default=3, help="in the cluster")
     add("--memory", type=int, default=700, help="MB for each node; 0 for a share of the machine")
     add("--edges", type=int, default=300_000, help="of Meridian's graph; 0 leaves Meridian out")
@@ -174,10 +174,10 @@ def parse() -> argparse.Namespace:
 
 def main() -> int:
     options = parse()
-    options.old = options.old or check_out("0.6.0")
+    options.old = options.old or check_out("0.7.0")
     if options.old is None:
         print(
-            "rolling upgrade: skipped, since the history lacks 0.6.0; give --old", file=sys.stderr
+            "rolling upgrade: skipped, since the history lacks 0.7.0; give --old", file=sys.stderr
         )
         return 0
     for variable in "BLACKBOARD_CLUSTER", "BLACKBOARD_CREDENTIALS":

@@ -19,7 +19,7 @@ from typing import Any
 
 from release import HOME, Broken, Release, check_out, require, wait_for
 
-STEP = "first upgrade the cluster to 0.6.0 and finalize that, or stop every node"
+STEP = "first upgrade the cluster to 0.7.0 and finalize that, or stop every node"
 NEW = Release("new", HOME)
 
 
@@ -77,12 +77,12 @@ def stop_and_upgrade(cluster: Cluster) -> None:
     refuse_to_mix(cluster, old)
     old.run("blackboard", "cluster", "down")
     NEW.run("blackboard", "cluster", "up")
-    require(cluster.status(NEW)["level"] == 6, "the level has not risen to the floor")
-    expect_refusal("only 0.6.0 works", NEW, "cluster", "roll", "--back-to", old.folder)
+    require(cluster.status(NEW)["level"] == 7, "the level has not risen to the floor")
+    expect_refusal("only 0.7.0 works", NEW, "cluster", "roll", "--back-to", old.folder)
     expect_refusal("install the new release", old, "write", "Account", '{"id":99,"balance":1}')
     cluster.add_account_and_count(NEW)
     NEW.run("blackboard", "cluster", "finalize")
-    require(cluster.status(NEW)["level"] == 7, "the level has not risen")
+    require(cluster.status(NEW)["level"] == 8, "the level has not risen")
     cluster.add_account_and_count(NEW)
 
 
@@ -123,11 +123,11 @@ def passes(name: str, first: Release, check: Callable[[Cluster], None]) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--releases", type=Path, help="holds 0.5.0 and so on, unpacked; default: from the history")
-    add("versions", nargs="*", default=["0.5.0"], help="to upgrade from: 0.5.0 (default) or 0.4.0")
+    add("--releases", type=Path, help="holds 0.6.0 and so on, unpacked; default: from the history")
+    add("versions", nargs="*", default=["0.6.0"], help="to upgrade from: 0.4.0 to 0.6.0 (default)")
     options = parser.parse_args()
     releases = {}
-    for version in {*options.versions, "0.5.0", "0.6.0"}:
+    for version in {*options.versions, "0.6.0", "0.7.0"}:
         folder = options.releases / version if options.releases else check_out(version)
         if folder is None:
             print(f"upgrade with a stop: skipped; the history lacks {version}", file=sys.stderr)
@@ -135,8 +135,8 @@ def main() -> int:
         releases[version] = Release(version, folder.resolve())
     os.environ.pop("BLACKBOARD_CREDENTIALS", None)
     checks = [(f"The upgrade from {it}", releases[it], stop_and_upgrade) for it in options.versions]
-    sleeper = partial(sleep_through_finalize, releases["0.6.0"])
-    checks.append(("The return of a node that slept", releases["0.5.0"], sleeper))
+    sleeper = partial(sleep_through_finalize, releases["0.7.0"])
+    checks.append(("The return of a node that slept", releases["0.6.0"], sleeper))
     return 0 if all(passes(*check) for check in checks) else 1
 
 

@@ -43,7 +43,9 @@ class FormatsTest {
           6,
           "files1-partitions6-backups5-connections3-peers4.txt",
           7,
-          "level7.txt");
+          "level7.txt",
+          8,
+          "level8.txt");
 
   @ParameterizedTest
   @CsvSource({

@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "meridian",
     description = "Exact routes under live traffic, on a Blackboard cluster.",
-    version = "meridian 0.7.0",
+    version = "meridian 0.8.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,

@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
  */
 final class Archive {
   /** The level whose rows and records the files hold. */
-  static final FormatLevel LEVEL = FormatLevel.NEWEST;
+  static final FormatLevel LEVEL = FormatLevel.FLOOR;
 
   private static final String STEPS = "steps";
   private static final String BASES = "bases";
@@ -175,7 +175,7 @@ final class Archive {
       throw new DamageException(path(folder, name) + " is damaged");
     }
     int level = ByteBuffer.wrap(file).getInt(MARK.length);
-    if (!LEVEL.isAtLeast(new FormatLevel(level))) {
+    if (!FormatLevel.NEWEST.isAtLeast(new FormatLevel(level))) {
       throw new IOException(path(folder, name) + " is from a later release; use that one");
     }
     try {

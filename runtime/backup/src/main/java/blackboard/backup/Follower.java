@@ -14,7 +14,6 @@ import blackboard.client.context.ClientContext;
 import blackboard.client.context.KeepAlive;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
-import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
@@ -159,11 +158,7 @@ public final class Follower {
   }
 
   private static void requireFit(ClusterMap map, SpaceSpec spec, Archive archive, Tip tip) {
-    if (!map.level().has(FormatChange.DIFFERENCES)) {
-      throw new Refused(
-          Reason.INVALID,
-          "the last release cannot be followed; run 'blackboard cluster finalize' first, or back up to a file");
-    }
+
     Point newest = tip.newest().orElse(null);
     if (newest != null && (newest.cluster() != map.cluster() || newest.spec().id() != spec.id())) {
       throw new Refused(

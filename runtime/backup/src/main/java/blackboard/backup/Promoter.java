@@ -8,7 +8,6 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Futures;
-import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Promotion;
@@ -52,10 +51,7 @@ public final class Promoter {
     Optional<ClusterMap.Space> whole = map.space(name);
     if (whole.isPresent()) return client.awaitSwitch(whole.get().spec());
     Optional<ClusterMap.Space> hidden =
-        map.spaces().stream()
-            .filter(it ->
-                it.spec().finalName().equals(name) && map.level().has(FormatChange.DIFFERENCES))
-            .findAny();
+        map.spaces().stream().filter(it -> it.spec().finalName().equals(name)).findAny();
     absentMillis = hidden.isPresent() ? 0 : absentMillis + POLL_MILLIS;
     if (absentMillis > ABSENCE_MILLIS) {
       throw new Refused(

@@ -12,7 +12,6 @@ import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
 import blackboard.net.TimelineFile;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import java.time.Duration;
@@ -299,8 +298,7 @@ public final class Mirror implements AutoCloseable {
     Futures.pipe(
         open.client.onLoop(() -> {
           nextFresh.set(null);
-          return open.reads.fresh(
-              space.timeoutMillis, open.client.level().has(FormatChange.FRESH_WITHOUT_A_RUN));
+          return open.reads.fresh(space.timeoutMillis, true);
         }),
         mine);
     return mine;

@@ -127,7 +127,7 @@ public final class Embedded implements AutoCloseable {
 
   /**
    * The same, but an empty folder starts at this format level. At 6 it behaves as a cluster does
-   * whose upgrade from 0.6.0 is not finalized.
+   * whose upgrade from 0.7.0 is not finalized.
    */
   public static Embedded start(Path data, int level) {
     try {

@@ -27,7 +27,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "blackboard",
     description = "A replicated tuplespace with triggered rules.",
-    version = "blackboard 0.7.0",
+    version = "blackboard 0.8.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,

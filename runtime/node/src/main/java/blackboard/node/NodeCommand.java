@@ -63,7 +63,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--level",
       paramLabel = "N",
       description =
-          "For a new cluster: 6 lets 0.6.0's nodes and clients in. Default: ${DEFAULT-VALUE}.")
+          "For a new cluster: 7 lets 0.7.0's nodes and clients in. Default: ${DEFAULT-VALUE}.")
   private int level = FormatLevel.NEWEST.number();
 
   @Option(
@@ -170,7 +170,7 @@ final class NodeCommand implements Callable<Integer> {
       throw new CommandException("--id, --cores and --rebuild-after must be positive");
     }
     if (level < FormatLevel.FLOOR.number() || level > FormatLevel.NEWEST.number()) {
-      throw new CommandException("--level is 6 or 7, not " + level);
+      throw new CommandException("--level is 7 or 8, not " + level);
     }
     if (advertise == null && isWildcard(listen)) {
       throw new CommandException(

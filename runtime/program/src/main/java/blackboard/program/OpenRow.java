@@ -1,7 +1,6 @@
 package blackboard.program;
 
 import blackboard.api.InPlace;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Outline;
 import blackboard.wire.space.Patch;
@@ -143,15 +142,16 @@ public final class OpenRow implements InPlace<Object> {
   }
 
   /** What turns the stored bytes into the row as it is now. */
-  public byte[] patch(FormatLevel level) {
+  public byte[] patch() {
     int stretches = 0;
     for (Words words : arrays) {
       stretches += words.additions == null ? 0 : words.additions.count();
     }
-    var patch =
-        stretches < MANY_STRETCHES
-            ? Patch.Writer.at(level)
-            : Patch.Writer.forManyStretchesAt(level);
+    return patch(
+        stretches < MANY_STRETCHES ? Patch.Writer.inColumns() : Patch.Writer.forManyStretches());
+  }
+
+  private byte[] patch(Patch.Writer patch) {
     for (Words words : arrays) {
       words.addTo(patch);
     }
@@ -162,7 +162,7 @@ public final class OpenRow implements InPlace<Object> {
   public byte[] toBytes() {
     byte[] now = Arrays.copyOfRange(bytes, offset, offset + length);
     if (changed) {
-      Patch.applyInPlace(now, patch(FormatLevel.FLOOR));
+      Patch.applyInPlace(now, patch(Patch.Writer.inSteps()));
     }
     return now;
   }

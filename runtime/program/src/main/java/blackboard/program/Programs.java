@@ -145,14 +145,6 @@ public final class Programs {
     }
   }
 
-  static boolean hasChangeableConstants(byte[] jar) {
-    ProgramCode code = readingClasses(() -> ProgramJar.open(jar));
-    return Constants.duringSetup(() -> {
-      Class<?> main = loadClasses(code, () -> Rewriter.insert(code, Set.of(), HeapGauge.IS_SMALL));
-      return !defineAndFreeze(main, null).constants.isEmpty();
-    });
-  }
-
   /** With the types of its changeable constants. */
   private record Defined(Schema schema, Set<ClassDesc> constants) {}
 

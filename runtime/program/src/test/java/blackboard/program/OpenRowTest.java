@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsExceptio
 import blackboard.api.InPlace;
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Patch;
 import java.util.Arrays;
 import java.util.Random;
@@ -85,7 +84,7 @@ class OpenRowTest {
         stored.set(index, model.last()[index]);
       }
     }
-    byte[] patch = row.patch(FormatLevel.NEWEST);
+    byte[] patch = row.patch();
     assertThat(Patch.apply(bytes, patch)).isEqualTo(type.codec().encode(model));
     assertThat(patch.length).isLessThan(stored.length() / 4);
   }

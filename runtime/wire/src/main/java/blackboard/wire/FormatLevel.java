@@ -10,10 +10,10 @@ public record FormatLevel(int number) {
   public static final FormatLevel UNNAMED = new FormatLevel(4);
 
   /** The lowest that this build writes, which is that of the last release. */
-  public static final FormatLevel FLOOR = new FormatLevel(6);
+  public static final FormatLevel FLOOR = new FormatLevel(7);
 
   /** The highest that this build reads, at which a new cluster starts. */
-  public static final FormatLevel NEWEST = new FormatLevel(7);
+  public static final FormatLevel NEWEST = new FormatLevel(8);
 
   /** A level at which a new cluster may start. */
   public static FormatLevel writable(int number) {

@@ -1,10 +1,6 @@
 package blackboard.wire;
 
-/**
- * What a refusal means, where its receiver acts on that. The text beside it is only for people.
- *
- * <p>Before {@link FormatChange#REFUSAL_CODES} no code is sent, and fixed words stand for each.
- */
+/** What a refusal means, where its receiver acts on that. The text beside it is only for people. */
 public enum RefusalCode {
   /** The receiver only passes the text on. */
   NONE(""),
@@ -21,18 +17,8 @@ public enum RefusalCode {
     this.words = words;
   }
 
-  /** The text of such a refusal must hold these. */
+  /** How such a refusal is put to people. */
   public String words() {
     return words;
-  }
-
-  /** What may be sent for this code. */
-  public RefusalCode at(FormatLevel level) {
-    return level.has(FormatChange.REFUSAL_CODES) ? this : NONE;
-  }
-
-  /** Whether a refusal that was received at this level means this code. */
-  public boolean isMeantBy(RefusalCode sent, String text, FormatLevel level) {
-    return sent == this || (!level.has(FormatChange.REFUSAL_CODES) && text.contains(words));
   }
 }

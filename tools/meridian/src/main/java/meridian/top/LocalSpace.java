@@ -16,7 +16,6 @@ import blackboard.program.ScratchArrays;
 import blackboard.program.TupleType;
 import blackboard.program.parts.Crew;
 import blackboard.program.parts.Parts;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Patch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -239,8 +238,7 @@ public class LocalSpace {
     Map<Row, byte[]> patches = new ConcurrentHashMap<>();
     open.values().removeIf(edited -> !edited.isChanged());
     List<Part> writers = new ArrayList<>();
-    open.forEach(
-        (row, edited) -> writers.add(() -> patches.put(row, edited.patch(FormatLevel.NEWEST))));
+    open.forEach((row, edited) -> writers.add(() -> patches.put(row, edited.patch())));
     Parts.runUnchecked(writers, crew);
     long took = nanos() - began;
     open.clear();

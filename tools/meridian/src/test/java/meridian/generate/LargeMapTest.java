@@ -3,7 +3,6 @@ package meridian.generate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -79,7 +78,6 @@ class LargeMapTest {
         file,
         ProfileFile.car().profile(),
         blockSize,
-        FormatLevel.NEWEST,
         new Columns(file.getParent()),
         _ -> {},
         _ -> {});

@@ -6,7 +6,6 @@ import blackboard.backup.Follower;
 import blackboard.backup.Point;
 import blackboard.check.Session;
 import blackboard.client.transport.Futures;
-import blackboard.wire.FormatChange;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -62,9 +61,7 @@ final class FollowerAudit {
   }
 
   private CompletableFuture<Boolean> follow() {
-    if (!clients.operator().level().has(FormatChange.DIFFERENCES)) {
-      return isStopping.getAsBoolean() ? completedFuture(true) : again();
-    }
+
     boolean[] isKilled = {false};
     SimTarget seen =
         target.failing(() ->

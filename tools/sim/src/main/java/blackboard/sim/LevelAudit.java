@@ -22,7 +22,8 @@ final class LevelAudit {
   private static final Set<Long> RELEASED_META_ROWS =
       Set.of(
           0L, 1L, 2L, 4L, 5L, 9L, 16L, 24L, 32L, 33L, 34L, 35L, 39L, 40L, 41L, 42L, 43L, 56L, 64L,
-          65L, 80L, 81L, 82L, 83L, 96L, 120L, 147L, 148L);
+          65L, 80L, 81L, 82L, 83L, 96L, 120L, 147L, 148L, 160L, 161L, 168L, 176L, 177L, 178L, 200L,
+          232L);
 
   private final World world;
   private FormatLevel allowed;

@@ -11,7 +11,6 @@ import blackboard.check.Workload;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +40,7 @@ final class RandomWorkload implements Workload {
   private final List<Watcher> watchers = new ArrayList<>();
   private final OrderedWorkers orderedWorkers = new OrderedWorkers();
   private Optional<Connectors> connectors = Optional.empty();
-  private boolean keepsDoubts;
+
   private List<RandomProgram> programs = List.of();
 
   RandomWorkload(Dice dice, int mostTuplesPerWrite) {
@@ -126,7 +125,7 @@ final class RandomWorkload implements Workload {
 
   @Override
   public CompletableFuture<?> prepare(Session session) {
-    keepsDoubts = session.any().open.client.level().has(FormatChange.TUPLES_IN_DOUBT);
+
     if (lasting) {
       session.changeOnlyUnderKeys();
     }
@@ -155,7 +154,7 @@ final class RandomWorkload implements Workload {
                 this::replaceAndLook,
                 this::retryParked,
                 session -> session.any().await(Duration.ofMillis(200))));
-    if (keepsDoubts && !lasting && Math.floorMod(seed, 3) == 0) {
+    if (!lasting && Math.floorMod(seed, 3) == 0) {
       actors.add(new VanishingTakers()::takeAndVanish);
     }
     if (leases) {

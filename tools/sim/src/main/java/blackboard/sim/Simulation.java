@@ -20,7 +20,6 @@ import blackboard.check.workload.RelayProgram;
 import blackboard.check.workload.Tally;
 import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
-import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.RefusalCode;
 import blackboard.wire.control.ClusterMap;
@@ -358,7 +357,7 @@ final class Simulation {
 
   private CompletableFuture<?> completeHastily(Session session) {
     boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 7 == 1;
-    return isChosen && clients.operator().level().has(FormatChange.ANNOUNCED_OUTPUTS)
+    return isChosen
         ? HastyCompletions.run(world, clients, session, this::needsDeploy)
         : completedFuture(true);
   }

@@ -189,14 +189,6 @@ class BurstsTest {
     assertThat(tries).isBetween(2, 19);
   }
 
-  /** The simulator fails it if a new form is written. */
-  @Test
-  void beforeTheUpgradeIsFinalizedNothingIsSaidOfABurst() {
-    Script script = slow(FormatLevel.FLOOR, false);
-    script.await(Futures.ended(offer(script, JOBS, 60, false)));
-    script.finish();
-  }
-
   private static Script slow(FormatLevel level, boolean inRuns) {
     Script script = Script.atLevel(level, 4, new Hopping(inRuns), 1 << 30);
     script.cluster.nodes().forEach(node -> node.slowDownWorkers(10));

@@ -21,7 +21,6 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.snapshot.Differences;
 import blackboard.core.store.Store;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.control.Promotion;
 import java.io.IOException;
 import java.time.Duration;
@@ -547,13 +546,5 @@ class ContinuousBackupTest {
   void withoutAStandbyThereIsNothingToPromote() {
     start(false);
     assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("no standby");
-  }
-
-  @Test
-  void aClusterIsFollowedOnlyOnceItsUpgradeIsFinalized() {
-    script = new Script(3, 1, new Ledger(false, true), FormatLevel.FLOOR);
-    saved = new FollowedPoints(script.world, script.cluster);
-    assertThat(failureOf(starting(script.clients.operator(), target, USUAL)))
-        .hasMessageContaining("finalize");
   }
 }

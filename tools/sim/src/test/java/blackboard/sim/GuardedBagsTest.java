@@ -1,15 +1,11 @@
 package blackboard.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
-import blackboard.client.deploy.LevelCheck;
-import blackboard.program.ProgramJar;
-import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -126,14 +122,5 @@ class GuardedBagsTest {
     public void define(Rules rules) {
       rules.bag(Till.class, rules.hashed(Long.class), Till::id).refuseWrites(_ -> true, "do not");
     }
-  }
-
-  @Test
-  void suchAProgramWaitsForTheUpgradeToBeFinalized() {
-    byte[] jar = ProgramJar.of(Guarded.class);
-
-    assertThatThrownBy(() -> LevelCheck.require(FormatLevel.FLOOR, jar))
-        .hasMessageContainingAll("refuseWrites", "cluster finalize");
-    LevelCheck.require(FormatLevel.NEWEST, jar);
   }
 }

@@ -62,7 +62,7 @@ class LargeMergesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void soIsAConnectorsBatch(int level) {
     Script script = filled(false, new FormatLevel(level), 1);
     List<Lines> lines = lines("a", "b");
@@ -77,7 +77,7 @@ class LargeMergesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void manyCallsAtOnceDoNotShareOneEntry(int level) {
     Script script = filled(false, new FormatLevel(level), 1);
     var calls = lines("a").stream().map(it -> script.space.once("k" + it.key).write(it));

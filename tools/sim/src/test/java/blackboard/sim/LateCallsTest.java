@@ -102,7 +102,7 @@ class LateCallsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 100, 7", "false, 8000, 6", "true, 100, 6", "true, 8000, 7"})
+  @CsvSource({"false, 100, 8", "false, 8000, 7", "true, 100, 7", "true, 8000, 8"})
   void aWriteThatEndedAsUnknownDoesNotUndoALaterOne(boolean inRuns, long timeoutMillis, int level) {
     start(new Script(3, 1, new Office(inRuns), new FormatLevel(level)));
     Runnable deliver = holdUpQuitter();
@@ -162,7 +162,7 @@ class LateCallsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void aPauseThatEndedAsUnknownDoesNotUndoALaterResume(int level) {
     start(new Script(3, 1, new Office(false), new FormatLevel(level)));
     for (long millis = 0; ; millis += 2) {
@@ -184,7 +184,7 @@ class LateCallsTest {
 
   /** A call under a key that was last used 12 minutes ago is new, and must not be sent back. */
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void aKeyCanBeUsedAgainWhileItsIdIsStillStored(int level) {
     start(new Script(3, 1, new Office(false), new FormatLevel(level)));
     for (int use = 0; use < 2; use++) {

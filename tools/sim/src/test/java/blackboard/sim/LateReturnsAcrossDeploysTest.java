@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.InDoubt;
 import blackboard.client.Match;
@@ -15,7 +14,6 @@ import blackboard.client.deploy.Deployer;
 import blackboard.client.takes.Handover;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
@@ -157,20 +155,6 @@ class LateReturnsAcrossDeploysTest {
     script.await(upgrade(new TwoColors()));
     script.await(open().resolveInDoubt(Optional.empty(), false));
     assertThat(script.await(open().readAll(Match.of(TwoColors.Lamp.class)))).containsExactly(lamp);
-  }
-
-  @Test
-  void beforeLevelSevenADeployIsRefusedWhileARowThatItWouldMoveMayComeBack() {
-    script = new Script(3, 3, new Shifted(false, 0), FormatLevel.FLOOR);
-    takeAndFallSilent(List.of(new User(FIRST)));
-
-    assertThat(Depot.failureOf(script, upgrade(new Shifted(false, SHIFT))))
-        .isInstanceOf(Refused.class)
-        .hasMessageContaining("User[id=7777]")
-        .hasMessageContaining("give back");
-    script.finalizeUpgrade();
-    comeBackAndKeep(0);
-    assertThat(script.await(script.space.readAll(Match.of(User.class).at(FIRST)))).hasSize(1);
   }
 
   @ParameterizedTest

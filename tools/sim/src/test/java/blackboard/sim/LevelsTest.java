@@ -85,7 +85,7 @@ class LevelsTest {
             script.await(script.clients.operator().control(raise(FormatLevel.NEWEST, checked))))
         .hasStackTraceContaining("a node has joined meanwhile");
     assertThatThrownBy(
-            () -> script.await(script.clients.operator().control(raise(new FormatLevel(8), now))))
+            () -> script.await(script.clients.operator().control(raise(new FormatLevel(9), now))))
         .hasStackTraceContaining("cannot read level 8");
   }
 

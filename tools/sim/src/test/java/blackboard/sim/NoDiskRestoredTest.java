@@ -25,7 +25,7 @@ class NoDiskRestoredTest {
   private static final List<Integer> GONE = List.of(3);
 
   @ParameterizedTest
-  @CsvSource({"6,1", "7,1", "7,3"})
+  @CsvSource({"7,1", "8,1", "8,3"})
   void theSurvivorsGoOnWithEveryWriteThoughOnlyOneHadIt(int level, int powerCuts) {
     Script script = writeWithoutFirst(new FormatLevel(level));
     for (int i = 0; i < powerCuts; i++) {

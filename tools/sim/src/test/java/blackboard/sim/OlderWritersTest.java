@@ -2,14 +2,9 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.client.deploy.LevelCheck;
-import blackboard.program.Layout;
-import blackboard.program.Schema;
-import blackboard.wire.FormatLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,14 +79,5 @@ class OlderWritersTest {
     script.runFor(SECONDS);
     assertThat(script.readAll(Van.class)).contains(TIPPED);
     assertThat(script.await(script.space.parked(9)).tasks()).hasSize(1);
-  }
-
-  @Test
-  void aTablesRecordsGrowInRunsOnlyOnceTheUpgradeIsFinalized() {
-    Layout old = Schema.of(new Old(Home.TABLE_IN_RUNS), null).layout();
-    Layout grown = Schema.of(new Tipping(Home.TABLE_IN_RUNS), old).layout();
-    assertThatThrownBy(() -> LevelCheck.require(FormatLevel.FLOOR, grown))
-        .hasMessageContainingAll("Van", "finalize");
-    LevelCheck.require(FormatLevel.NEWEST, grown);
   }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes under one key that differ only in whether they give an added field its default. */
 @SuppressWarnings("SameNameButDifferent") // These are revisions of one record.
 @ParameterizedClass
-@ValueSource(ints = {6, 7})
+@ValueSource(ints = {7, 8})
 class RepeatedFieldsTest {
   record Narrow() implements Program {
     record Account(long id, long balance) {}

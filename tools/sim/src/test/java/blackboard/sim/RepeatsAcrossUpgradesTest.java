@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients have left at a key, when a deploy changes the key or the encoding. */
 @ParameterizedClass
-@ValueSource(ints = {6, 7})
+@ValueSource(ints = {7, 8})
 class RepeatsAcrossUpgradesTest {
   record Payment(long id, long account) {}
 

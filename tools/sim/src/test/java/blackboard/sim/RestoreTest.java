@@ -16,7 +16,6 @@ import blackboard.client.Restore;
 import blackboard.client.Saved;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.deploy.Dropping;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
@@ -279,18 +278,6 @@ class RestoreTest {
     script.runFor(10 * SECONDS);
     assertThat(script.await(copy.count(Match.of(Alarm.class)))).isZero();
     assertThat(script.await(client.spec("copy")).passesPausedTimers()).isFalse();
-  }
-
-  @Test
-  void aCopyInRunsIsNotPausedWhereItCouldNotBeRead() {
-    script = Script.atLevel(FormatLevel.FLOOR, 3, new TreeSum(true), 1 << 30);
-    client = script.clients.operator();
-    var file = new BackupFile.Reader(new ByteArrayInputStream(backUp()), "the backup");
-    var wishes = new Restore.Wishes(Optional.of("copy"), OptionalInt.empty(), OptionalInt.empty());
-
-    assertThat(failureOf(Restore.from(client, file, wishes.paused())))
-        .hasMessageContaining("cluster finalize");
-    assertThat(namesInMap()).containsExactly("test");
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node loses power again before its disk has saved anything of its start. */
 class ShortStartsTest {
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void itsIntactDiskDoesNotCountAsLostBesideAnEmptiedOne(int level) {
     Script script = new Script(3, 1, new TreeSum(false), new FormatLevel(level));
     script.await(script.space.write(new Note(1, new long[1])));

@@ -98,7 +98,7 @@ class StreamsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void aDeployThatMovesKeysInTheMiddleOfABatchLosesAndDoublesNothing(int level) {
     Script script = new Script(3, 2, new Ledger(0, false), new FormatLevel(level));
     Appender old = appendHalf(script);

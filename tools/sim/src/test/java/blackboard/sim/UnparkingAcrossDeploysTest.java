@@ -55,12 +55,12 @@ class UnparkingAcrossDeploysTest {
 
   @ParameterizedTest
   @CsvSource({
-    "6,  NONE, LOOSE, false",
-    "7,  NONE, GUARDED, false",
-    "6,  NONE, LOOSE, true",
-    "7,  NONE, GUARDED, true",
-    "6,  LOOSE, GUARDED, true",
-    "7,  GUARDED, LOOSE, true"
+    "7,  NONE, LOOSE, false",
+    "8,  NONE, GUARDED, false",
+    "7,  NONE, LOOSE, true",
+    "8,  NONE, GUARDED, true",
+    "7,  LOOSE, GUARDED, true",
+    "8,  GUARDED, LOOSE, true"
   })
   void allMeansAllOrNone(int level, Payments before, Payments after, boolean discards) {
     var script = new Script(3, 3, new Office(before), new FormatLevel(level));

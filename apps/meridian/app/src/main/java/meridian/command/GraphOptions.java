@@ -1,6 +1,5 @@
 package meridian.command;
 
-import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -53,18 +52,15 @@ public final class GraphOptions {
   }
 
   /** The graph stays outside the heap. */
-  GraphParts parts(
-      Path file, Profile profile, FormatLevel level, Columns columns, StepPrinter progress) {
-    return made(file).orElseGet(() -> stored(file, profile, level, columns, progress));
+  GraphParts parts(Path file, Profile profile, Columns columns, StepPrinter progress) {
+    return made(file).orElseGet(() -> stored(file, profile, columns, progress));
   }
 
-  private GraphParts stored(
-      Path file, Profile profile, FormatLevel level, Columns columns, StepPrinter progress) {
+  private GraphParts stored(Path file, Profile profile, Columns columns, StepPrinter progress) {
     progress.accept("Reading " + file);
     if (isMap(file)) {
       StoredMap map =
-          OpenStreetMap.store(
-              file, profile, StoredParts.BLOCK_SIZE, level, columns, progress, progress);
+          OpenStreetMap.store(file, profile, StoredParts.BLOCK_SIZE, columns, progress, progress);
       progress.accept(counts(map.nodes().vertexCount(), map.nodes().edgeCount()));
       return StoredParts.of(map);
     }

@@ -2,7 +2,6 @@ package meridian.command;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ControlRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -237,8 +236,8 @@ public final class LoadCommand implements Runnable {
                 StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns),
                 Optional.of(served.source())));
       }
-      FormatLevel level = connected.client().currentMap().join().level();
-      GraphParts graph = graphs.parts(file, one.profile(), level, columns, progress);
+
+      GraphParts graph = graphs.parts(file, one.profile(), columns, progress);
       return loader.load(jobs.apply(graph, Optional.empty()));
     }
   }

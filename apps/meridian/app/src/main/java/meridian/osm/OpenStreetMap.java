@@ -1,7 +1,5 @@
 package meridian.osm;
 
-import blackboard.wire.FormatChange;
-import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Locale;
@@ -48,7 +46,6 @@ public final class OpenStreetMap {
             file,
             ProfileFile.car().profile(),
             StoredParts.BLOCK_SIZE,
-            FormatLevel.NEWEST,
             Columns.TEMPORARY,
             notes,
             _ -> {}));
@@ -57,7 +54,6 @@ public final class OpenStreetMap {
   /**
    * Reads a map into columns, so that it may be larger than memory.
    *
-   * @param level that of the cluster which is to hold it
    * @param notes given a line for each kind of thing that is left out
    * @param progress told every few seconds what is being done
    */
@@ -65,7 +61,6 @@ public final class OpenStreetMap {
       Path file,
       Profile profile,
       int blockSize,
-      FormatLevel level,
       Columns columns,
       Consumer<String> notes,
       Consumer<String> progress) {
@@ -79,10 +74,7 @@ public final class OpenStreetMap {
     pace.mention("ordering the nodes by position");
     var roads = new NumberedRoads(extract, blockSize, columns, report);
     pace.mention("making the segments");
-    boolean knowsTurningPlaces = level.has(FormatChange.TURNING_PLACES);
-    if (!knowsTurningPlaces) {
-      roads.turningCircles.clear();
-    }
+
     var network = new Network(roads, columns);
     roads.passGates(PrivateGates.open(network, roads.privateGates, columns));
     SpatialGraph graph = network.graph;
@@ -105,7 +97,7 @@ public final class OpenStreetMap {
     if (graph.order().idAt(graph.vertexCount() - 1) > RoadNodes.NEW_IDS) {
       notes.accept("Each node with a negative id -N is vertex %d + N".formatted(RoadNodes.NEW_IDS));
     }
-    BitSet guarded = knowsTurningPlaces ? GuardedJunctions.of(network, bans) : new BitSet();
+    BitSet guarded = GuardedJunctions.of(network, bans);
     StoredSplit split =
         Splitter.split(network, Turns.of(network, bans, guarded, columns), columns, pace);
     network.discard();

@@ -11,7 +11,7 @@ sealed interface Talk {
   Codec<Talk> CODEC = Codec.of(Talk.class);
 
   /** Raised with any change to these frames, or to how regions are drawn, and with each level. */
-  int VERSION = 3;
+  int VERSION = 4;
 
   /** A service of the last release knows no later version, so it is down once it is shut out. */
   static int versionAt(FormatLevel level) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import blackboard.client.Client;
 import blackboard.web.Keyring;
 import blackboard.wire.Envelope;
-import blackboard.wire.FormatChange;
 import blackboard.wire.Network;
 import blackboard.wire.access.Grants;
 import blackboard.wire.codec.Codec;
@@ -93,9 +92,8 @@ final class TokenFeed implements AutoCloseable {
             .thenAcceptAsync(
                 reply -> reply.advance(Optional.of(map)).ifPresent(this::learn), client.network);
     var term = Keyring.Lease.fromNow(lease);
-    if (!hasLeases(map)) renew(term);
-    var beat =
-        new NodeRequest.ServiceBeat(id, map.version(), hasLeases(map) ? lease.toMillis() : 0);
+
+    var beat = new NodeRequest.ServiceBeat(id, map.version(), lease.toMillis());
     var _ =
         client
             .node(node.address(), beat)
@@ -108,10 +106,6 @@ final class TokenFeed implements AutoCloseable {
                   }
                 },
                 client.network);
-  }
-
-  private static boolean hasLeases(ClusterMap map) {
-    return map.level().has(FormatChange.TOKEN_LEASES);
   }
 
   private synchronized void renew(Keyring.Lease term) {
@@ -128,10 +122,7 @@ final class TokenFeed implements AutoCloseable {
 
   /** Gives the lease up, and completes once the nodes have heard that, or have had their time. */
   private synchronized CompletableFuture<?> leave() {
-    List<Member> told =
-        closed
-            ? List.of()
-            : latest.filter(TokenFeed::hasLeases).map(TokenFeed::controlNodes).orElse(List.of());
+    List<Member> told = closed ? List.of() : latest.map(TokenFeed::controlNodes).orElse(List.of());
     closed = true;
     keyring.endLease();
     return CompletableFuture.allOf(

@@ -3,15 +3,11 @@ package meridian.directions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import blackboard.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import meridian.graph.Columns;
 import meridian.graph.Graph;
-import meridian.graph.HeapMaps;
 import meridian.graph.SplitMap;
-import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.index.Interpreter;
 import meridian.index.RoadIndex;
@@ -20,8 +16,6 @@ import meridian.index.build.CellTree;
 import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import meridian.osm.MapText;
-import meridian.osm.OpenStreetMap;
-import meridian.osm.ProfileFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,24 +150,5 @@ class TurningRoundTest {
     banLeftTurn(STREET + ",oneway=yes");
     RoadIndex index = load();
     assertTurns(index, toSideStreet(index), "[1, 2, 3, 2, 9]", SplitMap.GUARDED_TURN_MILLIS);
-  }
-
-  @Test
-  void aMapForAnUnfinalizedClusterHasNothingNew() {
-    banLeftTurn(STREET);
-    map.node(11, 0, 1, "highway=turning_circle").way(11, STREET, 1, 11);
-    Graph graph =
-        HeapMaps.of(
-            OpenStreetMap.store(
-                map.write(folder),
-                ProfileFile.car().profile(),
-                StoredParts.BLOCK_SIZE,
-                FormatLevel.FLOOR,
-                new Columns(folder),
-                _ -> {},
-                _ -> {}));
-    RoadIndex index = load(graph);
-    assertTurns(index, toSideStreet(index), "[1, 2, 3, 2, 9]", 0);
-    assertThat(index.streets().junction(11).isTurningCircle()).isFalse();
   }
 }

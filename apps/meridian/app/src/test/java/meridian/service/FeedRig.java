@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
-import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -62,13 +61,8 @@ final class FeedRig implements AutoCloseable {
         new ProfileList.Entry(profile.name(), file.text(), profile.drives(), profile.topSpeed());
     StoredMap stored =
         OpenStreetMap.store(
-            map,
-            profile,
-            StoredParts.BLOCK_SIZE,
-            FormatLevel.NEWEST,
-            Columns.TEMPORARY,
-            _ -> {},
-            _ -> {});
+            map, profile, StoredParts.BLOCK_SIZE, Columns.TEMPORARY, _ -> {}, _ -> {});
+
     Graph graph = HeapMaps.of(stored);
     list.begin(entry);
     new Loader(

@@ -19,7 +19,6 @@ import blackboard.program.ProgramChange;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
-import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -467,7 +466,7 @@ public final class Deployer {
   }
 
   private Mixing.Answer mixing() {
-    if (Mixing.typesAtRisk(next).isEmpty() || !client.level().has(FormatChange.UNASKED_ROLLBACKS)) {
+    if (Mixing.typesAtRisk(next).isEmpty()) {
       return Mixing.Answer.NONE;
     }
     if (terms.keepsFields) return Mixing.Answer.KEEP_FIELDS;

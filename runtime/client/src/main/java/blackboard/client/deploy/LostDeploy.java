@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.context.ClientContext;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.RevisionWait;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.RefusalCode;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -26,12 +25,7 @@ final class LostDeploy {
   static CompletableFuture<SpaceSpec> restore(
       ClientContext client, SpaceSpec newest, byte[] callersJar) {
     return client
-        .onLoop(() ->
-            stuckAt(
-                client.open(newest).partitions,
-                newest,
-                Deployer.nameOf(callersJar),
-                client.level()))
+        .onLoop(() -> stuckAt(client.open(newest).partitions, newest, Deployer.nameOf(callersJar)))
         .thenCompose(running ->
             running.isEmpty()
                 ? completedFuture(newest)
@@ -42,9 +36,9 @@ final class LostDeploy {
   }
 
   private static CompletableFuture<Optional<SpaceSpec>> stuckAt(
-      Partitions partitions, SpaceSpec newest, String deploying, FormatLevel level) {
+      Partitions partitions, SpaceSpec newest, String deploying) {
     return RevisionWait.running(partitions)
-        .thenCompose(running -> isStuck(partitions, running, newest, deploying, level))
+        .thenCompose(running -> isStuck(partitions, running, newest, deploying))
         .thenCompose(
             stuck -> stuck ? RevisionWait.forgo(partitions, newest) : completedFuture(newest))
         .handle((running, _) ->
@@ -52,28 +46,21 @@ final class LostDeploy {
   }
 
   private static CompletableFuture<Boolean> isStuck(
-      Partitions partitions,
-      SpaceSpec running,
-      SpaceSpec newest,
-      String deploying,
-      FormatLevel level) {
+      Partitions partitions, SpaceSpec running, SpaceSpec newest, String deploying) {
     if (running.program().equals(newest.program())) return completedFuture(false);
     // Partitions that lack the newest jar would object only once this deploy had brought it.
     if (deploying.equals(newest.program()) && newest.hasLeaptSince(running.revision())) {
       return completedFuture(true);
     }
     return partitions
-        .onAll(partition -> refuses(partitions, partition, level))
+        .onAll(partition -> refuses(partitions, partition))
         .thenApply(refusals -> refusals.contains(true));
   }
 
-  private static CompletableFuture<Boolean> refuses(
-      Partitions partitions, int partition, FormatLevel level) {
+  private static CompletableFuture<Boolean> refuses(Partitions partitions, int partition) {
     return partitions
         .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, ASK_MILLIS)
-        .handle((stats, _) ->
-            stats != null
-                && RefusalCode.NEEDS_DEPLOY.isMeantBy(stats.code(), stats.waitsFor(), level));
+        .handle((stats, _) -> stats != null && stats.code() == RefusalCode.NEEDS_DEPLOY);
   }
 
   private static CompletableFuture<SpaceSpec> save(

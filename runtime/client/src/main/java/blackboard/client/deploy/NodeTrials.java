@@ -79,7 +79,7 @@ public final class NodeTrials {
         .thenAccept(replies -> {
           for (Optional<NodeReply> reply : replies) {
             if (reply.orElse(null) instanceof NodeReply.Refused(String why, var code)
-                && RefusalCode.PROGRAM_FAILS.isMeantBy(code, why, client.level())) {
+                && code == RefusalCode.PROGRAM_FAILS) {
               throw new Refused(Reason.INVALID, "the program is not deployed: " + why);
             }
           }
@@ -116,7 +116,7 @@ public final class NodeTrials {
     return ask(client, node, new NodeRequest.GetStatus())
         .thenApply(reply ->
             reply.orElse(null) instanceof NodeReply.Status(var status)
-                ? Optional.of(status.failsToLoad(spec, client.level()))
+                ? Optional.of(status.failsToLoad(spec))
                 : Optional.empty());
   }
 }

@@ -11,7 +11,6 @@ import blackboard.client.context.OpenTakes;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Decoding;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Lease;
@@ -205,7 +204,7 @@ public final class Handover<T> implements OpenTakes.Undecided {
   public boolean canBeInDoubt() {
     return outcome.reply() instanceof Reply.Delivered it
         ? it.unconfirmed().isPresent()
-        : holdsOthersUp() && space.client.level().has(FormatChange.TUPLES_IN_DOUBT);
+        : holdsOthersUp();
   }
 
   /**

@@ -7,7 +7,6 @@ import static blackboard.wire.space.TakeStep.WAIT;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.context.ClientContext;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.reads.Hints;
@@ -18,7 +17,6 @@ import blackboard.client.transport.Outages;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.ReplyRoom;
 import blackboard.client.transport.Router;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Reply;
@@ -109,7 +107,6 @@ final class Taking {
 
   private record Own(long number, long loggedMillis) implements Latest {}
 
-  private final ClientContext client;
   private final Partitions partitions;
   private final Reads reads;
   private final Hints hints;
@@ -144,7 +141,6 @@ final class Taking {
       Helpers helpers) {
     this.helpers = helpers;
     this.room = room;
-    this.client = space.client;
     this.partitions = space.partitions;
     this.reads = space.reads;
     this.hints = space.hints;
@@ -403,21 +399,19 @@ final class Taking {
         && order.search().order().isEmpty()) {
       lookElsewhereIfSilent(partition, awaited, elsewhere);
     }
-    // The caller may exit before what was taken there can go back. It must then still be listed.
-    if (order.leaseMillis() > 0 || client.level().has(FormatChange.TUPLES_IN_DOUBT)) {
-      helpers.giveBack.ifPresent(it ->
-          Futures.then(
-              elsewhere,
-              result,
-              other -> {
-                State was = state;
-                state = new Looking();
-                awaited.cancel(false);
-                room.settleTake(0);
-                if (was instanceof Sent sent) it.accept(outcomeAfter(sending, sent));
-                propose(other);
-              }));
-    }
+
+    helpers.giveBack.ifPresent(it ->
+        Futures.then(
+            elsewhere,
+            result,
+            other -> {
+              State was = state;
+              state = new Looking();
+              awaited.cancel(false);
+              room.settleTake(0);
+              if (was instanceof Sent sent) it.accept(outcomeAfter(sending, sent));
+              propose(other);
+            }));
     Futures.then(
         partitions
             .attend(partition, awaited)

@@ -3,7 +3,6 @@ package blackboard.client.transport;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.program.Layout;
-import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
@@ -389,10 +388,9 @@ public final class Partitions {
   }
 
   private RequestId id(Key of, long sequence, long doneBelow, long ageMillis) {
-    boolean saysWriter =
-        isForWriters && directory.known().orElseThrow().level().has(FormatChange.CALLS_FOR_WRITERS);
+
     return new RequestId(
-        of, sequence, doneBelow, ageMillis, Optional.empty(), savedRevision(), saysWriter);
+        of, sequence, doneBelow, ageMillis, Optional.empty(), savedRevision(), isForWriters);
   }
 
   /** The newest revision in this client's map, or 0. */

@@ -519,8 +519,7 @@ public final class Router {
           wasRedirected = true;
           lastLoss = "node " + node + " knows of no leader that this client can reach";
           if (!why.isEmpty()) {
-            boolean isSwamped =
-                RefusalCode.SWAMPED.isMeantBy(code, why, directory.known().orElseThrow().level());
+            boolean isSwamped = code == RefusalCode.SWAMPED;
             note(isSwamped ? Reason.BUSY : Reason.UNAVAILABLE, why);
           }
           leaders.remove(errand.group(), node);

@@ -2,7 +2,6 @@ package blackboard.core.agent;
 
 import blackboard.core.control.OperatorChanges;
 import blackboard.core.machine.Caller;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.RefusalCode;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply;
@@ -21,7 +20,7 @@ record ProgramRequests(int self, NodeParts parts, Jars jars, Replicas replicas) 
         jar -> Agent.answer(caller, jar.<NodeReply>map(NodeReply.Jar::new).orElse(lacking)));
   }
 
-  void tryToLoad(Caller caller, NodeRequest.TryProgram trial, FormatLevel level) {
+  void tryToLoad(Caller caller, NodeRequest.TryProgram trial) {
     // A second copy may not fit beside the first, and going back to it needs none.
     if (replicas.hasLoaded(OperatorChanges.nameOf(trial.jar()))) {
       Agent.answer(caller, new NodeReply.Noted());
@@ -36,7 +35,6 @@ record ProgramRequests(int self, NodeParts parts, Jars jars, Replicas replicas) 
         why ->
             Agent.answer(
                 caller,
-                new NodeReply.Refused(
-                    "node %d %s: %s".formatted(self, code.words(), why), code.at(level))));
+                new NodeReply.Refused("node %d %s: %s".formatted(self, code.words(), why), code)));
   }
 }

@@ -1,6 +1,5 @@
 package blackboard.core.agent;
 
-import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Since;
@@ -95,7 +94,7 @@ final class ServiceLeases {
   void beat(ClusterMap map) {
     if (leases.values().removeIf(it -> it.endMillis < millis())) save();
     List<Integer> holders = map.control().holders();
-    if (!holders.contains(self) || !map.level().has(FormatChange.TOKEN_LEASES)) {
+    if (!holders.contains(self)) {
       asked.clear();
       return;
     }

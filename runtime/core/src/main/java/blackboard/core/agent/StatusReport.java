@@ -2,7 +2,6 @@ package blackboard.core.agent;
 
 import blackboard.core.host.Host;
 import blackboard.core.limits.HostTimings;
-import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeStatus;
@@ -38,7 +37,7 @@ record StatusReport(NodeParts parts, Host host, Replicas replicas, LoadMeter met
         replicas.statuses(),
         meter.overload.memory(),
         fitness(unfit),
-        map.level().has(FormatChange.REFUSAL_CODES) ? replicas.unloaded() : List.of());
+        replicas.unloaded());
   }
 
   private NodeStatus.Fitness fitness(Optional<String> unfit) {

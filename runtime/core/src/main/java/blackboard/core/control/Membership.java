@@ -2,7 +2,6 @@ package blackboard.core.control;
 
 import blackboard.core.limits.Tuning;
 import blackboard.core.log.BootIds;
-import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
@@ -157,7 +156,7 @@ final class Membership {
     if (!member.equals(old)) {
       draft.edit(new MapDelta.PutMember(member));
       if (old == null) {
-        long boot = map.level().has(FormatChange.ADMITTED_FOLDER) ? join.profile().boot() : 0;
+        long boot = join.profile().boot();
         draft.edit(new MapDelta.Admit(new Roll.Admission(id, draft.version(), boot)));
       } else if (outdatesAdmission(join, old, map.roll().admittedBoot(id))) {
         draft.edit(new MapDelta.Admit(new Roll.Admission(id, map.roll().since(id))));

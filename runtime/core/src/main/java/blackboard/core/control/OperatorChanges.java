@@ -2,7 +2,6 @@ package blackboard.core.control;
 
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
-import blackboard.wire.FormatChange;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grant;
 import blackboard.wire.control.ClusterMap;
@@ -78,9 +77,6 @@ public final class OperatorChanges {
       }
       case ControlRequest.Protect protect -> protect(protect, draft);
       case ControlRequest.Promote promote -> {
-        if (!draft.map().level().has(FormatChange.DIFFERENCES)) {
-          throw new ControlRefusal(Why.INVALID, "the cluster can have no standby yet");
-        }
         draft.edit(new MapDelta.Promote(spec(draft.map(), promote.space()).id(), promote.how()));
         yield done(draft);
       }
@@ -168,10 +164,7 @@ public final class OperatorChanges {
         throw new ControlRefusal(
             Why.CONFLICT, "a node has joined meanwhile; run this command again");
       }
-      if (raise.level().has(FormatChange.TOKENS_OF_DROPS)
-          && !draft.map().level().has(FormatChange.TOKENS_OF_DROPS)) {
-        TokenChanges.markEarlierDrops(draft);
-      }
+
       draft.edit(new MapDelta.RaiseLevel(raise.level()));
     }
     return done(draft);
@@ -214,8 +207,7 @@ public final class OperatorChanges {
 
   private static Outcome protect(ControlRequest.Protect protect, MapDraft draft)
       throws ControlRefusal {
-    if (!draft.map().level().has(FormatChange.PROTECTED_SPACES)
-        || spec(draft.map(), protect.space()).isRestoring()) {
+    if (spec(draft.map(), protect.space()).isRestoring()) {
       throw new ControlRefusal(Why.INVALID, "the space cannot be protected yet");
     }
     draft.edit(new MapDelta.Protect(protect.space(), protect.isProtected()));
@@ -243,9 +235,7 @@ public final class OperatorChanges {
           Why.CONFLICT, "space " + name + " has changed meanwhile, so it stays");
     }
     spendVersions(spec, draft);
-    if (!retire.isReplacement() || draft.map().level().has(FormatChange.TOKENS_OF_DROPS)) {
-      TokenChanges.spaceDropped(name, draft);
-    }
+    TokenChanges.spaceDropped(name, draft);
     List<Roll.Holders> holders =
         draft.map().space(space).orElseThrow().partitions().stream()
             .map(at -> new Roll.Holders(at.holders().stream().sorted().toList(), harmless(at)))

@@ -6,7 +6,6 @@ import blackboard.core.mesh.Durations;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.Vitals;
-import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Optional;
@@ -155,8 +154,7 @@ final class Checkup {
             (loop.nanos() - startNanos) / 10_000 / tickedMillis,
             processor.stretchPercent(),
             Integer.MAX_VALUE);
-    boolean tellsOfTheft = owner.level().has(FormatChange.STOLEN_TIME);
-    int stolen = tellsOfTheft ? processor.stolenPercent() : 0;
+    int stolen = processor.stolenPercent();
     boolean busy = 100 * processor.busyPercent() >= BUSY_PERCENT * (100 - stolen);
     Optional<String> before = ailment();
     int felt = bears(stolen) ? 0 : stolen;
@@ -188,7 +186,7 @@ final class Checkup {
             ailment().isPresent(),
             takesLeads,
             stolen,
-            tellsOfTheft ? (int) workOfLeads.get().filter(work -> work != 0).count() : 0,
-            tellsOfTheft ? owner.cores() : 0));
+            (int) workOfLeads.get().filter(work -> work != 0).count(),
+            owner.cores()));
   }
 }

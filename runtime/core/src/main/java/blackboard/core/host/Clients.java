@@ -286,7 +286,7 @@ final class Clients {
 
     private Redirect swampedRedirect(long call) {
       RefusalCode code = RefusalCode.SWAMPED;
-      return new Redirect(call, 0, code.words(), true, code.at(owner.level()));
+      return new Redirect(call, 0, code.words(), true, code);
     }
 
     /** All clients have a bound together too. One that has read everything is always answered. */

@@ -10,7 +10,6 @@ import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.TierCrossing;
-import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.SkippedVersions;
 import blackboard.wire.space.PartitionTable;
@@ -19,8 +18,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
@@ -62,11 +62,8 @@ public final class Ledger {
   /** By receiver, a run no earlier than that of its due's last chunk. */
   private final Map<Integer, Long> runsOfDues = new HashMap<>();
 
-  /**
-   * By run, a time before the first client's write for it was saved here. It stands in for the
-   * run's time without {@link FormatChange#RUN_TIMES}.
-   */
-  private final NavigableMap<Long, Long> beforeWrites = new TreeMap<>();
+  /** The runs for which a client's write was saved here. */
+  private final NavigableSet<Long> runsWithWrites = new TreeSet<>();
 
   private List<Ending> endings;
 
@@ -194,13 +191,8 @@ public final class Ledger {
    * before the first tier has begun this one, or before all have begun a joint one.
    */
   private void timeRun(Phase run) {
-    beforeWrites.headMap(run.nextRun()).clear();
-    if (!context.level().has(FormatChange.RUN_TIMES)) {
-      admittedMillis =
-          Math.max(
-              admittedMillis,
-              beforeWrites.values().stream().reduce(context.clockMillis, Math::min));
-    } else if (context.tier == 0 || run.joint()) {
+    runsWithWrites.headSet(run.nextRun()).clear();
+    if (context.tier == 0 || run.joint()) {
       admittedMillis = context.clockMillis;
     } else {
       enteredMillis = context.clockMillis;
@@ -243,21 +235,16 @@ public final class Ledger {
     deferred = Balance.ZERO;
     deferredStage = Report.NO_STAGE;
     dues.clear();
-    beforeWrites.clear();
+    runsWithWrites.clear();
   }
 
-  /** Notes that a client's write is being saved for a run. */
+  /** Notes that a client's write is saved for a run, by this leader or an earlier one. */
   public void noteWrite(long run) {
-    beforeWrites.putIfAbsent(run, context.clockMillis - 1);
-  }
-
-  /** The same for one that an earlier leader saved. Its time is not stored. */
-  public void noteInheritedWrite(long run) {
-    beforeWrites.put(run, admittedMillis);
+    runsWithWrites.add(run);
   }
 
   public boolean hasWriteFor(long run) {
-    return beforeWrites.containsKey(run);
+    return runsWithWrites.contains(run);
   }
 
   /** Raises the counts of chunks to and from a partition, without counting those in between. */

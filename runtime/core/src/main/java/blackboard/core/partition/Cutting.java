@@ -9,7 +9,6 @@ import blackboard.core.progress.Cuts.Waiting;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.program.Schema;
-import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Codec;
 import java.util.Optional;
 
@@ -127,8 +126,7 @@ final class Cutting {
         && inRuns
         && phase.isInRun()
         && !context.joint
-        && context.tier == context.table.tiers() - 1
-        && context.level().has(FormatChange.LOGGED_PASSES)) {
+        && context.tier == context.table.tiers() - 1) {
       loggedPass = phase.cut();
       isPassLogged = true;
       context.store.put(Trees.META, Trees.META_PASSED, 0, 0, VERSIONS.encode(loggedPass));

@@ -26,7 +26,6 @@ import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.ReplyIndex;
 import blackboard.core.verbs.TriggerLimit;
 import blackboard.program.Schema;
-import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -98,7 +97,7 @@ final class LeaderParts {
     admission = new RunAdmission(context, ledger, intake);
     receivers = new Receivers(context, ledger, outgoing, pace, admission, room, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, surroundings);
-    var overload = new TriggerLimit(context, intake);
+    var overload = new TriggerLimit(intake);
     calls =
         new Calls(
             context, term, ledger, outgoing, senders, surroundings, overload, replies, inspection);
@@ -160,9 +159,7 @@ final class LeaderParts {
   }
 
   boolean tiersGoAhead() {
-    return engine != null
-        && engine.schema().tiersInAnyOrder()
-        && context.level().has(FormatChange.TIERS_AHEAD);
+    return engine != null && engine.schema().tiersInAnyOrder();
   }
 
   /** Starts to ready the store for this code. */
@@ -252,9 +249,7 @@ final class LeaderParts {
             receivers.acceptedBytes(),
             receivers.arrivalBytes(),
             pace.spanMillis()));
-    if (context.level().has(FormatChange.ADMISSION_BY_DELAY)) {
-      outgoing.tellExcess(intake.excessToTell());
-    }
+    outgoing.tellExcess(intake.excessToTell());
   }
 
   /** {@link #nextTimerMillis} by {@link Surroundings#nanos}, in milliseconds and rounded up. */

@@ -3,7 +3,6 @@ package blackboard.core.partition;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Cue;
 import blackboard.core.progress.Phase;
-import blackboard.wire.FormatChange;
 
 /**
  * Gives a leader's followers something for their {@link Practice}. Most triggers arrive and fire in
@@ -51,11 +50,7 @@ final class Sampler {
 
   /** Whether the tasks of a stage that has just opened are to be logged first. */
   boolean samples() {
-    if (!wasBusy
-        || period == period()
-        || sampledRun != NO_RUN
-        || !cue.equals(Cue.NONE)
-        || !context.level().has(FormatChange.PRACTICE_CUES)) {
+    if (!wasBusy || period == period() || sampledRun != NO_RUN || !cue.equals(Cue.NONE)) {
       return false;
     }
     period = period();

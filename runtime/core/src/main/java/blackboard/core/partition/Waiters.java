@@ -1,13 +1,11 @@
 package blackboard.core.partition;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.tuples.Context;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Goal;
 import blackboard.core.progress.KnownProgress;
 import blackboard.core.progress.Signal;
 import blackboard.core.verbs.Refusal;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;
@@ -24,7 +22,6 @@ final class Waiters {
 
   private record Waiter(Caller caller, Request request, Goal goal, long deadlineMillis) {}
 
-  private final Context context;
   private final Outgoing outgoing;
   private final List<Waiter> waiters = new ArrayList<>();
 
@@ -44,8 +41,7 @@ final class Waiters {
 
   private long lingerEndMillis;
 
-  Waiters(Context context, Outgoing outgoing) {
-    this.context = context;
+  Waiters(Outgoing outgoing) {
     this.outgoing = outgoing;
   }
 
@@ -104,7 +100,7 @@ final class Waiters {
         return false;
       } else if (waiter.request instanceof Request.LatestVersion) {
         outgoing.answerIfLeading(waiter.caller, version);
-      } else if (context.level().has(FormatChange.KEPT_GOALS)) {
+      } else {
         // A deposed leader's goal could lack writes that its successor has acknowledged.
         outgoing.answerIfLeading(
             waiter.caller, new Reply.NotReached(waiter.goal.kept(), parkedNow, waitsFor.get()));
@@ -112,13 +108,6 @@ final class Waiters {
           lingeringQuestion = Math.max(lingeringQuestion, question);
           lingerEndMillis = nowMillis + LINGER_MILLIS;
         }
-      } else {
-        outgoing.answer(
-            waiter.caller,
-            forEnd
-                ? new Reply.Progress(false, parkedNow, waitsFor.get())
-                : new Reply.Refused(
-                    Reply.Why.UNAVAILABLE, "no fresh snapshot yet: " + waitsFor.get()));
       }
       return true;
     });

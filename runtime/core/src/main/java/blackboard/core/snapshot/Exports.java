@@ -2,7 +2,6 @@ package blackboard.core.snapshot;
 
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Arrival;
-import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParkedWrites;
@@ -20,7 +19,6 @@ import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.core.verbs.Returns;
 import blackboard.core.verbs.Search;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
@@ -320,7 +318,6 @@ public final class Exports {
     boolean cameLate =
         noted == null
             && Regrouping.isMergedBag(state, type)
-            && Context.levelOf(state).has(FormatChange.ARRIVAL_NUMBERS)
             && state.firstAt(Trees.parked(type), row.high(), row.low(), Long.MIN_VALUE) == null;
     return cameLate ? new Arrival(clockMillis, nextNumber) : noted;
   }

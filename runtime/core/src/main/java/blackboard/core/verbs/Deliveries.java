@@ -14,7 +14,6 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Due;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;
 import java.util.ArrayList;
@@ -107,11 +106,9 @@ final class Deliveries {
     if (!announcer.knows(completion)) {
       keys.keySet().forEach(this::refuseIfSilent);
     }
-    return context.level().has(FormatChange.ANNOUNCED_OUTPUTS)
-        ? announcer
-            .announce(completion, keys, dating.leftMillis(completion))
-            .map(Outcome.AwaitsReceivers::new)
-        : Optional.empty();
+    return announcer
+        .announce(completion, keys, dating.leftMillis(completion))
+        .map(Outcome.AwaitsReceivers::new);
   }
 
   /** For a completion that has been saved or refused. */

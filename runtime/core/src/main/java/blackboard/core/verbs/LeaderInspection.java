@@ -49,7 +49,7 @@ public record LeaderInspection(
         engine.ruleStats(),
         hotKeys,
         engine.firedInAll(),
-        code.at(context.level()),
+        code,
         new DoubtList(store).count());
   }
 

@@ -9,7 +9,6 @@ import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.TupleType;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -195,8 +194,7 @@ record LeaseVerbs(
       return;
     }
     boolean wereDelivered = millis != Request.Renew.UNDELIVERED;
-    if (context.level().has(FormatChange.RUN_TIMES)
-        && (Inbox.filesByRun(context) || Inbox.holdsForReleases(context.store))) {
+    if (Inbox.filesByRun(context) || Inbox.holdsForReleases(context.store)) {
       inbox.add(leases.file(released, wereDelivered), order.run(), engine);
     } else if (order.run() > ledger.phase().nextRun()) {
       inbox.reserve(order.run());

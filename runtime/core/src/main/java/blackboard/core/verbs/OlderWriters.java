@@ -11,7 +11,6 @@ import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.Reply;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -65,9 +64,7 @@ final class OlderWriters {
 
   /** Parks a confirmed write under a number if it would spoil its row, and says whether it did. */
   static boolean parks(Parcel written, LongSupplier number, Context context, Schema schema) {
-    if (!schema.inRuns()
-        || schema.addedFields(written.type()) == null
-        || !context.level().has(FormatChange.PARKED_WRITES)) {
+    if (!schema.inRuns() || schema.addedFields(written.type()) == null) {
       return false;
     }
     var check = new OlderWriters(context.store, schema);

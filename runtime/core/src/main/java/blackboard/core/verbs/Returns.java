@@ -15,7 +15,6 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
-import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.List;
 import java.util.Optional;
@@ -68,10 +67,6 @@ public final class Returns {
       sessions.pin(take.session, take.sequence, Timings.KEEP_LAPSED_TAKE_MILLIS);
       sessions.keep(LAPSED, handover, TAKES.encode(take), Timings.KEEP_LAPSED_TAKE_MILLIS);
     }
-  }
-
-  void handedRows(RequestId take) {
-    sessions.pin(take.session(), take.sequence(), Timings.KEEP_LAPSED_TAKE_MILLIS);
   }
 
   boolean hasReceipt(long handover) {

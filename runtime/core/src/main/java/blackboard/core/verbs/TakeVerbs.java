@@ -15,7 +15,6 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
-import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Away;
@@ -107,7 +106,7 @@ record TakeVerbs(
     if (take.taker().mayGiveBack() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
       return handOver(take.id(), type, rows, turn.engine());
     }
-    if (keepsDoubts() && take.id().isShared() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
+    if (take.id().isShared() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
       return deliver(take.id(), type, rows, turn.engine());
     }
     var tuples = new ArrayList<byte[]>();
@@ -125,10 +124,6 @@ record TakeVerbs(
       }
     }
     return new Reply.Delivered(new Reply.Taken(tuples, granted), counts, List.of());
-  }
-
-  private boolean keepsDoubts() {
-    return context.level().has(FormatChange.TUPLES_IN_DOUBT);
   }
 
   private Reply deliver(RequestId take, TupleType type, List<Row> rows, Engine engine) {
@@ -158,15 +153,8 @@ record TakeVerbs(
         spots.add(spot);
       }
     }
-    List<Position> places = List.of();
-    if (keepsDoubts()) {
-      sessions.pin(take.session(), take.sequence(), Timings.KEEP_FOR_GOOD_MILLIS);
-    } else if (!type.isBag()) {
-      places = tuples.stream().map(Away::position).toList();
-      new Returns(context).handedRows(take);
-    }
-    long handover =
-        engine.handovers().begin(ledger.version(), type.id(), spots, places, take, keepsDoubts());
+    sessions.pin(take.session(), take.sequence(), Timings.KEEP_FOR_GOOD_MILLIS);
+    long handover = engine.handovers().begin(ledger.version(), type.id(), spots, take);
     return new Reply.Handed(handover, tuples);
   }
 
@@ -177,7 +165,7 @@ record TakeVerbs(
     Optional<Outcome> wait;
     if (open.isPresent() && open.get().keepsDoubts()) {
       wait = endInTime(end, open.get(), turn);
-    } else if (open.isEmpty() && keepsDoubts() && !returns.hasReceipt(end.handover())) {
+    } else if (open.isEmpty() && !returns.hasReceipt(end.handover())) {
       wait = doubts.endLate(end, turn);
     } else {
       wait = returns.isDue(end, open.isPresent()) ? putBack(end, open, turn) : Optional.empty();

@@ -3,7 +3,6 @@ package blackboard.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
@@ -116,14 +115,6 @@ class PracticeTest {
     lead(3 * RUNS_PER_SAMPLE);
     assertThat(follower.opened).isEmpty();
     assertThat(follower.partition.isCold()).isFalse();
-  }
-
-  @Test
-  void nothingIsSampledBeforeTheUpgradeIsFinalized() {
-    leader.alone.level = FormatLevel.FLOOR;
-    lead(3 * RUNS_PER_SAMPLE);
-    assertThat(leader.opened).hasSize((int) boxes);
-    assertThat(follower.opened).isEmpty();
   }
 
   private void lead(int runs) {

@@ -3,7 +3,6 @@ package blackboard.core.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Part;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Patch;
@@ -225,7 +224,7 @@ class JournalTest {
   @Test
   void aPatchCopiesNoPage() {
     var live = new Store();
-    var patch = Patch.Writer.at(FormatLevel.NEWEST);
+    var patch = Patch.Writer.inColumns();
     patch.add(0, 1);
     live.put(0, 0, 0, 0, new byte[1000]);
     live.patch(0, 0, 0, 0, patch.finish());

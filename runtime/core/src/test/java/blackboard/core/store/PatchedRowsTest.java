@@ -3,7 +3,6 @@ package blackboard.core.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
@@ -63,7 +62,7 @@ class PatchedRowsTest {
   void anImageCopiesEachLargeRowOnce() {
     int rowBytes = 1 << 20;
     var store = new Store();
-    var patch = Patch.Writer.at(FormatLevel.NEWEST);
+    var patch = Patch.Writer.inColumns();
     patch.add(0, 7);
     for (int row = 0; row < 8; row++) {
       store.put(0, 0, 0, row, new byte[rowBytes]);

@@ -12,12 +12,10 @@ import blackboard.client.Match;
 import blackboard.client.RollbackOption;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A rollback to rules that see two records of which they lack a field. */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
@@ -116,32 +114,6 @@ class KeptFieldsTest {
 
     assertAccounts(space, 100, 70);
     assertThatThrownBy(() -> cluster.pauseRule(name, "lend", true)).hasMessageContaining("no rule");
-  }
-
-  @Test
-  void aRollbackFromBeforeFinalizeParksOnlyWhatLooksLikeACopyUntilSomebodyAnswers(
-      @TempDir Path folder) {
-    try (Embedded node = Embedded.start(folder, 6)) {
-      node.deploy("bank", new Transfers(), Deployment.DEFAULT);
-      Space space = node.deploy("bank", new Owned(), Deployment.DEFAULT);
-      node.client().rollback("bank", OptionalInt.empty());
-      space.write(ANN, BO);
-      pay(space);
-      assertThat(space.parked(1).toString()).contains("--keep-fields");
-
-      node.finalizeUpgrade();
-      node.deploy("bank", new Transfers(), Deployment.DEFAULT);
-      space.retryAll();
-      space.write(new Account(3, 5, "Cy"), new Account(4, 9, "Di"));
-      space.write(new Pay(3, 4, 1));
-      space.await(Duration.ofMinutes(1));
-      assertThat(space.readAll(Match.of(Pay.class))).containsExactly(new Pay(1, 2, 30));
-
-      node.deploy("bank", new Transfers(), Deployment.DEFAULT.keepingFields());
-      space.retryAll();
-      space.await(Duration.ofMinutes(1));
-      assertThat(space.count(Match.of(Pay.class))).isZero();
-    }
   }
 
   @Test

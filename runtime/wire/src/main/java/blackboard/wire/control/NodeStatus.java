@@ -1,7 +1,5 @@
 package blackboard.wire.control;
 
-import blackboard.wire.FormatChange;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
 import blackboard.wire.memory.Account;
@@ -29,10 +27,8 @@ public record NodeStatus(
   /** The newest revision of a space, whose program this node has failed to load. */
   public record Unloaded(int space, int revision) {}
 
-  public boolean failsToLoad(SpaceSpec spec, FormatLevel level) {
-    return unloaded.contains(new Unloaded(spec.id(), spec.revision()))
-        || (!level.has(FormatChange.REFUSAL_CODES)
-            && problems.stream().anyMatch(it -> it.startsWith(spec.loadFailure())));
+  public boolean failsToLoad(SpaceSpec spec) {
+    return unloaded.contains(new Unloaded(spec.id(), spec.revision()));
   }
 
   public int node() {

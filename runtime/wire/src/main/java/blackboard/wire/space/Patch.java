@@ -1,7 +1,5 @@
 package blackboard.wire.space;
 
-import blackboard.wire.FormatChange;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.SplitValue;
@@ -62,14 +60,19 @@ public final class Patch {
 
   /** Makes a patch for one who knows what has changed. */
   public sealed interface Writer permits StepWriter, ColumnWriter, RepeatWriter {
-    /** Begins a patch for a cluster at some level. Its writer is good until the next begins. */
-    static Writer at(FormatLevel level) {
-      return level.has(FormatChange.COLUMN_PATCHES) ? ColumnWriter.begin() : new StepWriter();
+    /** Its writer is good until the next begins. */
+    static Writer inColumns() {
+      return ColumnWriter.begin();
     }
 
-    /** The same for thousands of stretches, which may well be the lines of a matrix. */
-    static Writer forManyStretchesAt(FormatLevel level) {
-      return level.has(FormatChange.REPEAT_PATCHES) ? new RepeatWriter() : at(level);
+    /** For thousands of stretches, which may well be the lines of a matrix. */
+    static Writer forManyStretches() {
+      return new RepeatWriter();
+    }
+
+    /** The plainest form, which shares no buffer. */
+    static Writer inSteps() {
+      return new StepWriter();
     }
 
     /** Adds an amount to the word at an offset, which lies after those before it. */

@@ -2,7 +2,6 @@ package blackboard.wire.space;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
@@ -24,14 +23,14 @@ class ColumnPatchTest {
   private record Change(byte[] before, byte[] patch, byte[] after) {}
 
   /** Has gaps, repeats and amounts of every kind, and arrays at any offset. */
-  private Change change(FormatLevel level) {
+  private Change change(boolean inSteps) {
     byte[] before = new byte[random.nextInt(1 << random.nextInt(3, 15))];
     random.nextBytes(before);
     ByteBuffer after = ByteBuffer.wrap(before.clone()).order(ByteOrder.LITTLE_ENDIAN);
     int[] amounts = random.ints(1 << random.nextInt(8)).toArray();
     int widestGap = 1 << random.nextInt(10);
-    var patch =
-        random.nextBoolean() ? Patch.Writer.at(level) : Patch.Writer.forManyStretchesAt(level);
+    var patch = random.nextBoolean() ? Patch.Writer.inColumns() : Patch.Writer.forManyStretches();
+    if (inSteps) patch = Patch.Writer.inSteps();
     for (int at = 0; ; ) {
       at += 4 * random.nextInt(widestGap) + (random.nextInt(50) == 0 ? random.nextInt(4) : 0);
       int words = random.nextInt(4) == 0 ? random.nextInt(1, 2 << random.nextInt(10)) : 1;
@@ -53,7 +52,7 @@ class ColumnPatchTest {
   @Test
   void anyChangeComesBackAndCanBeUndoneAtEitherLevel() {
     for (int i = 0; i < 10_000; i++) {
-      Change change = change(i % 4 == 0 ? FormatLevel.FLOOR : FormatLevel.NEWEST);
+      Change change = change(i % 4 == 0);
       byte[] row = Patch.apply(change.before, change.patch);
       assertThat(Arrays.equals(row, change.after)).isTrue();
       assertThat(Patch.isEmpty(change.patch)).isEqualTo(Arrays.equals(change.before, row));
@@ -69,7 +68,7 @@ class ColumnPatchTest {
   void aDamagedPatchThatIsRefusedLeavesItsRowAsItWas() {
     int refused = 0;
     for (int i = 0; i < 10_000; i++) {
-      Change change = change(FormatLevel.NEWEST);
+      Change change = change(false);
       byte[] patch = change.patch;
       patch[random.nextInt(patch.length)] = (byte) random.nextInt();
       byte[] row = change.before.clone();
@@ -85,9 +84,9 @@ class ColumnPatchTest {
 
   @Test
   void repeatsAreCountedAndTheFloorKeepsItsForm() {
-    assertThat(HexFormat.of().formatHex(thousandSevens(FormatLevel.NEWEST)))
+    assertThat(HexFormat.of().formatHex(thousandSevens(Patch.Writer.inColumns())))
         .isEqualTo("e100" + "040c04" + "02000301" + "0000ff".repeat(3) + "0000e7" + "07000000");
-    assertThat(thousandSevens(FormatLevel.FLOOR)).hasSize(1005);
+    assertThat(thousandSevens(Patch.Writer.inSteps())).hasSize(1005);
   }
 
   /** The lines have so many steps that the one before is just in reach, or just beyond it. */
@@ -97,7 +96,7 @@ class ColumnPatchTest {
     int[] amounts = random.ints(steps, 1, 1 << 20).toArray();
     int[] expected = new int[100 * 3 * steps];
     int start = Codec.of(Counts.class).encode(new Counts(expected)).length - 4 * expected.length;
-    var writer = Patch.Writer.forManyStretchesAt(FormatLevel.NEWEST);
+    var writer = Patch.Writer.forManyStretches();
     for (int at = 0; at < expected.length; at += 3) {
       int amount = amounts[at / 3 % steps] + (at == 150 * steps ? 1 : 0);
       writer.addToEach(start + 4 * at, 2, amount);
@@ -116,14 +115,13 @@ class ColumnPatchTest {
   @Test
   void aValueIsPatchedWithoutItsBytes() {
     var split = new SplitValue(Codec.ofType(Counts.class), new Counts(new int[1001]));
-    Patch.applyInPlace(split, thousandSevens(FormatLevel.NEWEST));
+    Patch.applyInPlace(split, thousandSevens(Patch.Writer.inColumns()));
     assertThat(split.decode())
         .isInstanceOfSatisfying(
             Counts.class, row -> assertThat(row.counts()).containsOnly(7, 0).endsWith(7, 0));
   }
 
-  private static byte[] thousandSevens(FormatLevel level) {
-    var patch = Patch.Writer.at(level);
+  private static byte[] thousandSevens(Patch.Writer patch) {
     patch.addToEach(2, 1000, 7);
     return patch.finish();
   }

@@ -25,7 +25,6 @@ import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.program.parts.Crew;
 import blackboard.program.parts.Parts;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import java.util.ArrayList;
@@ -203,10 +202,6 @@ final class Attempt implements Out {
       lent.add(Long.MIN_VALUE, Long.MAX_VALUE);
     }
     return lent == null ? null : misses.checkOf(need.spot(), lent);
-  }
-
-  FormatLevel level() {
-    return context.level();
   }
 
   boolean isHere(int partition) {

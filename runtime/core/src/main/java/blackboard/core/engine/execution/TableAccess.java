@@ -9,7 +9,6 @@ import blackboard.core.store.Store;
 import blackboard.program.OpenRow;
 import blackboard.program.TupleType;
 import blackboard.program.parts.Parts;
-import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Patch;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -138,14 +137,13 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   }
 
   private void addPatch(long row, OpenRow open) {
-    FormatLevel level = attempt.level();
+
     if (attempt.wasHelped) {
       int place = patches.size();
       patches.add(new Store.RowPatch(row, Patch.empty()));
-      attempt.patchWriters.add(
-          () -> patches.set(place, new Store.RowPatch(row, open.patch(level))));
+      attempt.patchWriters.add(() -> patches.set(place, new Store.RowPatch(row, open.patch())));
     } else {
-      patches.add(new Store.RowPatch(row, open.patch(level)));
+      patches.add(new Store.RowPatch(row, open.patch()));
     }
   }
 

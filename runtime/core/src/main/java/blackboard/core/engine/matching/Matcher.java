@@ -30,7 +30,6 @@ import blackboard.program.RuleDef;
 import blackboard.program.TupleCosts;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
-import blackboard.wire.FormatChange;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayDeque;
@@ -512,9 +511,7 @@ public final class Matcher {
    * journal/bugs/lost-merge-reorders-one-write.md.
    */
   private long number(Role role, Parcel stored) {
-    if (!context.level().has(FormatChange.ARRIVAL_NUMBERS)) {
-      return date(role, stored);
-    }
+
     Arrival noted = Arrival.of(store, stored.type(), stored.high(), stored.low(), stored.row());
     long millis = noted != null ? noted.millis() : likelyDate(role, stored);
     return note(stored, millis, context.newNumber());

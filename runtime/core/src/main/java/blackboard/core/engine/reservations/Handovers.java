@@ -186,13 +186,7 @@ public final class Handovers {
   }
 
   /** Returns its number. The keys must be free, or held by the take itself. */
-  public long begin(
-      long version,
-      int type,
-      Collection<Spot> spots,
-      List<Position> rows,
-      RequestId take,
-      boolean keepsDoubts) {
+  public long begin(long version, int type, Collection<Spot> spots, RequestId take) {
     long number = context.newNumber();
     long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
     List<Spot> held = inRuns ? List.of() : List.copyOf(spots);
@@ -201,7 +195,7 @@ public final class Handovers {
     }
     var stored =
         new Stored(
-            version, type, held, rows, take.session(), take.sequence(), keepsDoubts, List.of());
+            version, type, held, List.of(), take.session(), take.sequence(), true, List.of());
     context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
     index(number, kind, stored);
     return number;

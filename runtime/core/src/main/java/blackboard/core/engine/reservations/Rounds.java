@@ -11,7 +11,6 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
-import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Input;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -232,7 +231,7 @@ public final class Rounds {
   }
 
   private boolean isDivisible(Round round) {
-    return round.tasks.size() > 1 && context.level().has(FormatChange.DIVISIBLE_LOANS);
+    return round.tasks.size() > 1;
   }
 
   private void claimHere(Round round, Loan loan, boolean tries) {

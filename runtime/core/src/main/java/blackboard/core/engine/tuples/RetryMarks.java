@@ -2,7 +2,6 @@ package blackboard.core.engine.tuples;
 
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
-import blackboard.wire.FormatChange;
 import java.util.ArrayList;
 
 /** Which of a partition's tuples were parked and have been retried. A mark goes with its tuple. */
@@ -20,11 +19,10 @@ public final class RetryMarks {
   }
 
   public void add(Spot spot, long row) {
-    if (context.level().has(FormatChange.RETRY_MARKS)) {
-      long place = placeOf(spot.type(), spot.high(), spot.low());
-      context.store.put(Trees.META, Trees.META_RETRIED, place, row, new byte[1]);
-      hasAny = true;
-    }
+
+    long place = placeOf(spot.type(), spot.high(), spot.low());
+    context.store.put(Trees.META, Trees.META_RETRIED, place, row, new byte[1]);
+    hasAny = true;
   }
 
   public void remove(int type, long high, long low, long row) {
