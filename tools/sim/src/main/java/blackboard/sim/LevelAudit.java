@@ -50,8 +50,9 @@ final class LevelAudit {
     }
     world.coverage().count("levels: an entry was held to " + allowed);
     // As in the last release, a revival that precedes every other entry names no level.
-    if (entry[0] < FormatLevel.UNNAMED.number() || entry[0] > allowed.number()) {
-      fail("an entry of format " + entry[0]);
+    int format = EntryHeader.formatOf(entry);
+    if (format < FormatLevel.UNNAMED.number() || format > allowed.number()) {
+      fail("an entry of format " + format);
     }
     var in = new Input(entry);
     var _ = EntryHeader.read(in);

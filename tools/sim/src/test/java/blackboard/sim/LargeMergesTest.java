@@ -54,7 +54,7 @@ class LargeMergesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,6", "true,6", "false,7", "true,7"})
+  @CsvSource({"false,7", "true,7", "false,8", "true,8"})
   void aWriteIsSavedInPartsAndInOrder(boolean inRuns, int level) {
     Script script = filled(inRuns, new FormatLevel(level), 1);
     requireSmallEntries(script, script.space.write(lines("a", "b")));

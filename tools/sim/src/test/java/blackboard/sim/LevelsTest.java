@@ -31,12 +31,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LevelsTest {
   record Box(long id) {}
 
-  @Since(7)
+  @Since(8)
   record Novelty(int count) {}
 
   enum Mood {
     OLD,
-    @Since(7)
+    @Since(8)
     NEW
   }
 
@@ -49,15 +49,15 @@ class LevelsTest {
     script.await(script.space.write(new Box(1)));
 
     assertThat(script.clients.operator().level()).isEqualTo(FormatLevel.NEWEST);
-    assertThat(checkpointFormat(script)).isEqualTo(7);
+    assertThat(checkpointFormat(script)).isEqualTo(8);
   }
 
   @Test
   void theLevelRisesOnceAndOutlastsRestarts() {
     Script script = new Script(3, 1, STORE, FormatLevel.FLOOR);
     script.await(script.space.write(new Box(1)));
-    assertThat(script.clients.operator().level().number()).isEqualTo(6);
-    assertThat(checkpointFormat(script)).isEqualTo(6);
+    assertThat(script.clients.operator().level().number()).isEqualTo(7);
+    assertThat(checkpointFormat(script)).isEqualTo(7);
 
     script.finalizeUpgrade();
     script.await(script.space.write(new Box(2)));
@@ -69,7 +69,7 @@ class LevelsTest {
 
     assertThat(script.await(script.clients.operator().currentMap()).level())
         .isEqualTo(FormatLevel.NEWEST);
-    assertThat(checkpointFormat(script)).isEqualTo(7);
+    assertThat(checkpointFormat(script)).isEqualTo(8);
     assertThat(script.await(script.space.readAll(Match.of(Box.class)))).hasSize(2);
   }
 
@@ -86,7 +86,7 @@ class LevelsTest {
         .hasStackTraceContaining("a node has joined meanwhile");
     assertThatThrownBy(
             () -> script.await(script.clients.operator().control(raise(new FormatLevel(9), now))))
-        .hasStackTraceContaining("cannot read level 8");
+        .hasStackTraceContaining("cannot read level 9");
   }
 
   @Test
@@ -126,7 +126,7 @@ class LevelsTest {
   private static byte[] entry(long kindOfRow, byte[] value) {
     var out = new Output();
     var state = new Store();
-    state.put(Trees.META, Trees.META_LEVEL, 0, 0, new byte[] {6});
+    state.put(Trees.META, Trees.META_LEVEL, 0, 0, new byte[] {7});
     new EntryHeader(0, 0).write(state, out);
     new Delta(out).add(0, new Row(kindOfRow, 0, 9, value));
     return out.toArray();

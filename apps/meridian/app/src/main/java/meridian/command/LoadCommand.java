@@ -175,7 +175,7 @@ public final class LoadCommand implements Runnable {
           list.settleSideRoads();
         }
         boolean hasOrigins = named.isEmpty() ? isCar : named.contains(one);
-        long edges = load(one, loaders.get(i), hasOrigins, connected, progress);
+        long edges = load(one, loaders.get(i), hasOrigins, progress);
         String whose = all.size() == 1 && isCar ? "" : " for " + one.profile().name();
         if (!share.isFirst()) {
           System.out.printf("Loaded part %s%s in %.1f s%n", part, whose, progress.seconds());
@@ -208,7 +208,6 @@ public final class LoadCommand implements Runnable {
       ProfileFile one,
       Loader loader,
       boolean hasOrigins,
-      Blackboard connected,
       StepPrinter progress) {
     var columns = new Columns(scratch);
     Path report =

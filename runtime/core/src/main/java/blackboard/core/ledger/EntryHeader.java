@@ -35,6 +35,10 @@ public record EntryHeader(long version, long closed) {
     return new EntryHeader(in.varLong(), in.varLong());
   }
 
+  public static int formatOf(byte[] entry) {
+    return entry[0] & ~HAS_CUE;
+  }
+
   public static Cue cueOf(byte[] entry) {
     return (entry[0] & HAS_CUE) == 0
         ? Cue.NONE

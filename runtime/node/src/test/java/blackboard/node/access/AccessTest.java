@@ -331,18 +331,26 @@ class AccessTest {
     cluster.add("stale", "--role read --all-spaces");
     try (Blackboard ending = cluster.connect("read");
         Blackboard late = cluster.connect("read")) {
-      late.client().node(cluster.address(1), new NodeRequest.ServiceBeat(1, 1, 0)).join();
+      lease(late, 1, 600_000);
       assertThat(catchThrowable(() -> access.revoke("stale", Duration.ofSeconds(2))))
           .isInstanceOf(BlackboardException.Unknown.class)
           .hasMessageContaining("have not confirmed it");
 
       late.client()
-          .node(cluster.address(2), new NodeRequest.ServiceBeat(1, Long.MAX_VALUE, 0))
+          .node(cluster.address(2), new NodeRequest.ServiceBeat(1, Long.MAX_VALUE, 600_000))
           .join();
       assertThat(access.revoke("stale", LONG)).isFalse();
-      ending.client().node(cluster.address(1), new NodeRequest.ServiceBeat(2, 1, 0)).join();
+      lease(ending, 2, 1000);
     }
-    assertThat(access.revoke("stale", LONG)).isFalse();
+    cluster.add("later", "--role read --all-spaces");
+    assertThat(access.revoke("later", LONG)).isTrue();
+  }
+
+  /** Has node 1 list a service that has the present map, and will hear of no other. */
+  private static void lease(Blackboard service, long id, long millis) {
+    long version = service.client().currentMap().join().version();
+    var beat = new NodeRequest.ServiceBeat(id, version, millis);
+    service.client().node(cluster.address(1), beat).join();
   }
 
   /** A node that is cut off from the control group treats every new token like this one. */
