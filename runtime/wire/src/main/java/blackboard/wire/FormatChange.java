@@ -11,6 +11,9 @@ public enum FormatChange {
    */
   BUNDLED_RULES(8),
 
+  /** A restore's pause covers every rule, is told from an operator's, and is lifted at once. */
+  RESTORED_PAUSES(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

@@ -107,9 +107,8 @@ final class StandbyAudit {
       for (var part = replay.next(); !(part instanceof BackupFile.End); part = replay.next()) {
         if (part instanceof BackupFile.Contents(var some)) expected.addAll(some);
       }
-      // A paused rule may hold up the first run, and a tuple on its way back would change it.
-      if (!replay.head().spec().pausedRules().isEmpty()
-          || expected.stream().anyMatch(Content.WaitingReturn.class::isInstance)) {
+      // A tuple on its way back is in its bag after the first run.
+if ( expected.stream().anyMatch(Content.WaitingReturn.class::isInstance)) {
         return completedFuture(true);
       }
     } catch (IOException e) {

@@ -460,9 +460,13 @@ public final class Deployer {
         .change(
             token ->
                 new ControlRequest.UpgradeSpace(
-                    terms.token.orElse(token), from.id(), from.revision(), jar, layout),
+                    terms.token.orElse(token), from.id(), from.revision(), jar, layout, rulesToPause(from)),
             terms.isGivenUp())
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
+  }
+
+  private List<String> rulesToPause(SpaceSpec from) {
+    return from.isPausedByRestore() ? next.pausableNames() : List.of();
   }
 
   private Mixing.Answer mixing() {

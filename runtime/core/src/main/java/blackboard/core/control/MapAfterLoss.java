@@ -59,7 +59,7 @@ final class MapAfterLoss {
         spec.program(),
         spec.layout(),
         spec.pausedRules(),
-        spec.passesPausedTimers());
+        spec.passesPausedTimers(), spec.restoredPauses());
   }
 
   /** A lost space may have had any name. */

@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import java.util.function.UnaryOperator;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
 import blackboard.wire.FormatLevel;
@@ -55,7 +56,8 @@ public final class OperatorChanges {
           finishRestore(
               finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
-      case ControlRequest.PauseRule pause -> pause(pause, draft);
+      case ControlRequest.PauseRule it -> pause(it.space(), old -> PauseChanges.set(old, it.rule(), it.paused()), draft);
+case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, draft);
       case ControlRequest.DropSpace drop -> {
         if (draft.map().roll().remains().stream().noneMatch(it -> it.space() == drop.space())) {
           SpaceSpec spec = droppable(draft.map(), drop.space());
@@ -84,7 +86,7 @@ public final class OperatorChanges {
       case ControlRequest.Revise(long _, int space) -> {
         SpaceSpec old = spec(draft.map(), space);
         yield new Outcome(
-            revise(draft, old, old.program(), old.layout(), old.pausedRules()), Optional.empty());
+            revise(draft, old, old.program(), old.layout()), Optional.empty());
       }
       case ControlRequest.Remove(long _, List<Integer> nodes, boolean atOnce) ->
           remove(nodes, atOnce, draft);
@@ -145,7 +147,7 @@ public final class OperatorChanges {
             jar.program(),
             create.layout(),
             create.pausedRules(),
-            create.passesPausedTimers());
+            create.passesPausedTimers(), create.restoredPauses());
     draft.edit(new MapDelta.AddSpace(new ClusterMap.Space(spec, ring.place(partitions))));
     if (create.replicas() != ClusterMap.USUAL_REPLICAS) {
       draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(spec.id(), create.replicas())));
@@ -279,7 +281,7 @@ public final class OperatorChanges {
     }
     settleTokens.accept(name);
     return new Outcome(
-        revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
+        revise(draft, old, name, old.program(), old.layout()), Optional.empty());
   }
 
   private static void refuseIfTaken(String name, ClusterMap map) throws ControlRefusal {
@@ -295,7 +297,7 @@ public final class OperatorChanges {
     if (spec.isRestoring()) {
       draft.edit(new MapDelta.DropSpace(spec.id()));
     } else {
-      revise(draft, spec, spec.name(), spec.program(), spec.layout(), spec.pauses().rules());
+      revise(draft, PauseChanges.afterDeploy(spec, List.of()), spec.name(), spec.program(), spec.layout());
     }
   }
 
@@ -310,36 +312,28 @@ public final class OperatorChanges {
     }
     Jar jar = jar(upgrade.jar());
     return new Outcome(
-        revise(draft, old, jar.program(), upgrade.layout(), old.pauses().rules()),
+        revise(draft, PauseChanges.afterDeploy(old, upgrade.rulesToPause()), jar.program(), upgrade.layout()),
         Optional.of(jar));
   }
 
-  private static Outcome pause(ControlRequest.PauseRule pause, MapDraft draft)
+  private static Outcome pause(int space, UnaryOperator<SpaceSpec> change, MapDraft draft)
       throws ControlRefusal {
-    SpaceSpec old = spec(draft.map(), pause.space());
-    TreeSet<String> paused = new TreeSet<>(old.pausedRules());
-    boolean changed = pause.paused() ? paused.add(pause.rule()) : paused.remove(pause.rule());
+    SpaceSpec old = spec(draft.map(), space);
+    SpaceSpec next = change.apply(old);
     ControlReply reply =
-        changed
-            ? revise(draft, old, old.program(), old.layout(), List.copyOf(paused))
-            : new ControlReply.Deployed(old, draft.version());
+        next.pausedRules().equals(old.pausedRules()) && next.restoredPauses().equals(old.restoredPauses())
+            ? new ControlReply.Deployed(old, draft.version())
+            : revise(draft, next, old.program(), old.layout());
     return new Outcome(reply, Optional.empty());
   }
 
-  private static ControlReply revise(
-      MapDraft draft, SpaceSpec old, String program, byte[] layout, List<String> pausedRules)
+  private static ControlReply revise(MapDraft draft, SpaceSpec old, String program, byte[] layout)
       throws ControlRefusal {
-    checkSize(layout, pausedRules);
-    return revise(draft, old, old.name(), program, layout, pausedRules);
+    checkSize(layout, old.pausedRules());
+    return revise(draft, old, old.name(), program, layout);
   }
 
-  private static ControlReply revise(
-      MapDraft draft,
-      SpaceSpec old,
-      String name,
-      String program,
-      byte[] layout,
-      List<String> pausedRules) {
+  private static ControlReply revise(MapDraft draft, SpaceSpec old, String name, String program, byte[] layout) {
     var spec =
         new SpaceSpec(
             old.id(),
@@ -350,8 +344,7 @@ public final class OperatorChanges {
             old.revision() + 1,
             program,
             layout,
-            pausedRules,
-            old.passesPausedTimers() && !pausedRules.isEmpty());
+            old.pausedRules(), old.passesPausedTimers(), old.restoredPauses());
     draft.edit(new MapDelta.ReviseSpace(spec));
     return new ControlReply.Deployed(spec, draft.version());
   }

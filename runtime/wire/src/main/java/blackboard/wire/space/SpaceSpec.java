@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import java.util.Optional;
 import blackboard.wire.codec.Since;
 import java.util.List;
 
@@ -13,6 +14,7 @@ import java.util.List;
  * @param pausedRules the stored form of its {@link #pauses}
  * @param passesPausedTimers whether runs end without the tasks of paused timed rules. It is so from
  *     a paused restore until no rule is paused.
+ * @param restoredPauses present if it was restored with all its rules paused
  */
 public record SpaceSpec(
     int id,
@@ -24,7 +26,7 @@ public record SpaceSpec(
     String program,
     byte[] layout,
     List<String> pausedRules,
-    @Since(7) boolean passesPausedTimers) {
+    @Since(7) boolean passesPausedTimers, @Since(8) Optional<RestoredPauses> restoredPauses) {
   /** Ends the name of a space that is not whole yet. No user can choose such a name. */
   public static final String RESTORING = " (being restored)";
 
@@ -41,7 +43,7 @@ public record SpaceSpec(
       String program,
       byte[] layout,
       List<String> pausedRules) {
-    this(id, name, partitions, traced, firstVersion, revision, program, layout, pausedRules, false);
+    this(id, name, partitions, traced, firstVersion, revision, program, layout, pausedRules, false, Optional.empty());
   }
 
   /** Whether a loss of the control group was accepted after an earlier revision was made. */
@@ -78,8 +80,7 @@ public record SpaceSpec(
         revision,
         program,
         other,
-        pausedRules,
-        passesPausedTimers);
+        pausedRules, passesPausedTimers, restoredPauses);
   }
 
   public SpaceSpec untraced() {
@@ -92,8 +93,16 @@ public record SpaceSpec(
         revision,
         program,
         layout,
-        pausedRules,
-        passesPausedTimers);
+        pausedRules, passesPausedTimers, restoredPauses);
+  }
+
+  public SpaceSpec withPauses(List<String> names, Optional<RestoredPauses> restored) {
+    boolean passes = passesPausedTimers && !names.isEmpty() && restored.filter(RestoredPauses::isLifted).isEmpty();
+    return new SpaceSpec(id, name, partitions, traced, firstVersion, revision, program, layout, names, passes, restored.filter(_ -> !names.isEmpty()));
+  }
+
+  public boolean isPausedByRestore() {
+    return restoredPauses.filter(it -> !it.isLifted()).isPresent();
   }
 
   public Pauses pauses() {

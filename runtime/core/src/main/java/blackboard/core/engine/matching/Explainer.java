@@ -60,7 +60,10 @@ public record Explainer(
     if (rule.guard() != null && !rule.guard().test(trigger)) {
       return "the tuple does not pass the rule's when()";
     }
-    long waitMillis = matcher.dueMillis(rule, tuple) - context.clockMillis;
+    if (matcher.paused.comesBefore(rule, tuple.high(), tuple.low(), tuple.row())) {
+return "the tuple waits for a paused rule, which comes first";
+}
+long waitMillis = matcher.dueMillis(rule, tuple) - context.clockMillis;
     if (waitMillis > 0) {
       return "its timer is due in %d ms".formatted(waitMillis);
     }

@@ -106,7 +106,7 @@ public final class Matcher {
     this.audience = audience;
     owed = new OwedMerges(context, room.rewriteBytes());
     retried = new RetryMarks(context);
-    paused = new PausedTriggers(store, plan, this::dueMillis);
+    paused = new PausedTriggers(context, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       // A paused rule gets no tasks, but its timers must start.
       Role role = plan.role(type);
@@ -241,7 +241,7 @@ public final class Matcher {
             ? number(role, placed)
             : arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {
-      if (!hasTasks || rule.looksAtTrigger()) {
+      if (!hasTasks || rule.looksAtTrigger() || role.hasPausedRule()) {
         schedule(rule, placed, placed.row(), arrived);
       }
     }

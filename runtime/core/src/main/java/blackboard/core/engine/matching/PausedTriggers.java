@@ -1,5 +1,8 @@
 package blackboard.core.engine.matching;
 
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.WrittenWhilePaused;
+import java.util.Arrays;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -37,9 +40,10 @@ public final class PausedTriggers {
 
   private long timerMillis;
   private boolean ignoresTimers;
+private final boolean passesRestored;
 
-  PausedTriggers(Store store, TypePlan plan, ToLongBiFunction<RuleDef, Parcel> dueMillis) {
-    this.store = store;
+  PausedTriggers(Context context, TypePlan plan, ToLongBiFunction<RuleDef, Parcel> dueMillis) { this.store = context.store;
+passesRestored = context.isPausedByRestore && plan.schema.inRuns();
     this.plan = plan;
     this.dueMillis = dueMillis;
     searchAnew();
@@ -116,7 +120,7 @@ public final class PausedTriggers {
   private boolean consider(Parcel tuple) {
     for (RuleDef rule : plan.pausedRules) {
       if (rule.trigger().id() == tuple.type()
-          && !(ignoresTimers && rule.isTimed())
+          && !isPassed(rule)
           && isFree(tuple)) {
         // One for which the rule throws waits to be parked, and may be why the rule is paused.
         long due =
@@ -130,6 +134,43 @@ public final class PausedTriggers {
       }
     }
     return false;
+  }
+
+  private boolean isPassed(RuleDef rule) {
+    return rule.isTimed() ? ignoresTimers : passesRestored && !WrittenWhilePaused.has(store, rule.trigger().id());
+  }
+
+  /**
+   * Whether a paused rule would have been offered a stored tuple before this rule, which must then
+   * leave it alone. It runs user code.
+   */
+  public boolean comesBefore(RuleDef rival, long high, long low, long row) {
+    int type = rival.trigger().id();
+    if (!plan.role(rival.trigger()).hasPausedRule()) return false;
+    byte[] bytes = store.get(Trees.tuples(type), high, low, row);
+    if (bytes == null) return false;
+    var tuple = new Parcel(type, high, low, row, bytes);
+    long[] rivals = turnOf(rival, tuple);
+    return plan.pausedRules.stream().anyMatch(rule -> {
+      try {
+        return rule.trigger().id() == type && accepts(rule, tuple) && Arrays.compare(turnOf(rule, tuple), rivals) < 0;
+      } catch (RuntimeException _) {
+        // As for a witness: it waits for the rule to be mended.
+        return true;
+      }
+    });
+  }
+
+  /** What orders the tasks of one tuple, most weighty first. */
+  private long[] turnOf(RuleDef rule, Parcel tuple) {
+    Object trigger = rule.trigger().codec().decode(tuple.bytes());
+    return new long[] {
+      dueMillis.applyAsLong(rule, tuple),
+      rule.epochMillis() == null ? 0 : rule.epochMillis().applyAsLong(trigger),
+      rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger),
+      rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger),
+      rule.index()
+    };
   }
 
   private boolean accepts(RuleDef rule, Parcel tuple) {

@@ -52,7 +52,10 @@ public final class Context {
   /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
   public boolean held;
 
-  /** Revisions from this one on are not known to differ in where a tuple belongs. */
+  /** Whether the engine's revision has all its rules paused, as a restore left them. */
+  public boolean isPausedByRestore;
+
+/** Revisions from this one on are not known to differ in where a tuple belongs. */
   public int keysRevision;
 
   /** The engine's revision of the program, which may be ahead of the phase's. */

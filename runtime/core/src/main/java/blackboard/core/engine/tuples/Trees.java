@@ -117,6 +117,9 @@ public final class Trees {
    */
   public static final long META_PASSED = 232;
 
+  /** Also in {@link #META}, from level 8 on, at (this, type, 0): {@link WrittenWhilePaused}. */
+  public static final long META_WRITTEN_PAUSED = 248;
+
   /** Like {@link #META_LIFTED}, from level 7 on: the tuples' {@link Arrival#number}s. */
   public static final long META_LIFTED_NUMBER = 161;
 

@@ -50,8 +50,7 @@ public final class TypePlan {
   public record Role(
       TupleType type,
       RuleDef[] rules,
-      boolean triggers,
-      boolean shared,
+      boolean triggers, boolean hasPausedRule, boolean shared,
       boolean timed,
       boolean lingers,
       boolean fleeting,
@@ -92,7 +91,7 @@ public final class TypePlan {
                           || input.kind() == InputDef.Kind.EXISTING);
       roles[type.id()] =
           new Role(
-              type, rules, !triggered.isEmpty(), shared, timed, lingers, fleeting, staysDecoded);
+              type, rules, !triggered.isEmpty(), rules.length < triggered.size(), shared, timed, lingers, fleeting, staysDecoded);
     }
     this.pausedRules = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).toList();
     pausedTriggers = this.pausedRules.stream().map(RuleDef::trigger).distinct().toList();
@@ -105,6 +104,11 @@ public final class TypePlan {
     ordersTasks =
         schema.rules().stream().anyMatch(r -> r.priority() != null || r.trigger().merge() != null)
             || inputs.stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER);
+  }
+
+  /** Whether a paused rule could change a table's rows, which must then not expire. */
+  public boolean isUsedByPausedRule(TupleType table) {
+    return pausedRules.stream().flatMap(it -> it.inputs().stream()).anyMatch(it -> it.type() == table);
   }
 
   /** Whether a tuple's arrival could leave its partition smaller. */
