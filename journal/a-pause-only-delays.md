@@ -1,0 +1,30 @@
+# A pause only delays
+
+**Problem.** A pause took a rule out of the program. So whatever else wanted its triggers got them, and a paused restore was only a list of names that was undone name by name. Four bugs came of that, two of them losses.
+
+## Rivals of a paused rule
+
+| Option | Verdict |
+|---|---|
+| Name the rivals when the operator pauses | A warning, and no fix. |
+| Also pause the bag's timed rules | It misses an untimed fallback, and stops timers of tuples that the paused rule does not want. Pausing a long timer would stop a short one. |
+| Also pause every later rule of the bag | Programs that dispatch on `when` would lose all their other branches. |
+| Give the rival no task when the tuple arrives | A merge can change the tuple under a task that exists, so this needs a second check anyway. |
+| **Ask when the rival's task runs** | Chosen. A task is only a reminder to look, so it can be dropped, and a resume makes all tasks anew. It costs one test of a field for each task, and more only in a bag with a paused rule. |
+
+"Comes first" is the order in which the agenda would have offered the tuple: due time, stage, priority, place in the program. A paused rule whose test throws holds the tuple, since that may be why it is paused.
+Whether the paused rule had its inputs is not asked. If it had not, the rival is late, which a pause may cause.
+
+A table's expiry is a rival too: with `renew` paused, confirmed heartbeats waited while their rows expired. So a table among a paused rule's inputs loses no rows. Other *rules* still change those inputs. To hold them would stop most of a program, and there is a serial order in which they came first.
+
+## A restore's pause
+
+The first design listed the names that the restore had added, and had `resume --all` lift those if there were any. A repeat of the command, as after a timeout, would then have lifted the backup's own pauses and deleted the rows after all.
+So the space lists the pauses to *keep*, for as long as they last. The names of all rules stay in the list of pauses, since commands show that list and `resume RULE` edits it. A deploy to a paused copy adds its rules.
+
+In runs, a paused rule's trigger holds the run, and a copy whose run cannot end cannot be read. Passing all triggers would show a run without a client's write in it. The restore's own tuples could not be told by their numbers, since merged tuples have none, nor by their run,
+since a client's write can join the first. So a partition notes which types clients have written while it is paused, and only those hold its runs.
+
+The list to keep, the note and the single change that lifts all are of level 8. The rivals need no level.
+
+**Check.** `PausesOnlyDelayTest` draws programs of rival rules, and compares the outcome with a model. With the fixes switched off, 66 of its 85 cases failed.
