@@ -1,5 +1,6 @@
 package blackboard.net;
 
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -51,11 +52,12 @@ public final class Authority {
    * and the HTTPS certificate and makes only what is missing, so that old and new copies go on
    * working together.
    *
-   * @param hosts the names and addresses, beside loopback, under which HTTPS will be reached
+   * @param hosts the names and addresses, beside loopback, under which HTTPS will be reached. A
+   *     renewal without any keeps those that it had.
    * @return whether an earlier authority has been given a new token
    */
   public static boolean issue(Path folder, List<String> hosts) throws IOException {
-    String names = subjectNames(hosts);
+    String names = subjectNames(hosts.isEmpty() ? hostsIn(folder) : hosts);
     Path key = folder.resolve(KEY_FILE);
     boolean renewal = Files.exists(key);
     if (!renewal && Files.exists(folder) && holdsMoreThan(folder, draftOf(key))) {
@@ -91,6 +93,25 @@ public final class Authority {
         draft -> writeKey(draft, key, "https", HTTPS_DAYS, names, "serverAuth"));
     sync(folder.resolve(".."));
     return renewal && !hadToken;
+  }
+
+  /** The hosts, beside loopback, of a folder's certificates; none if it has none. */
+  public static List<String> hostsIn(Path folder) throws IOException {
+    for (String name : List.of(Credentials.HTTPS_FILE, Credentials.MEMBER_FILE)) {
+      Path file = folder.resolve(name);
+      if (!Files.exists(file)) continue;
+      try {
+        var own = KeyFiles.open(file.toString(), Optional.of(read(file))).orElseThrow().chain().getFirst();
+        return Stream.ofNullable(own.getSubjectAlternativeNames())
+            .flatMap(Collection::stream)
+            .map(it -> String.valueOf(it.get(1)))
+            .filter(it -> !List.of("localhost", "127.0.0.1", "0:0:0:0:0:0:0:1").contains(it))
+            .toList();
+      } catch (GeneralSecurityException | IOException e) {
+        throw new IOException("cannot read the hosts in %s: %s. Name them with --host".formatted(file, e.getMessage()), e);
+      }
+    }
+    return List.of();
   }
 
   /** After a change of authority, the old key would sign certificates that nobody accepts. */

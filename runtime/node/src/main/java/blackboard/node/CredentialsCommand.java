@@ -26,14 +26,19 @@ final class CredentialsCommand implements Callable<Integer> {
       names = "--host",
       split = ",",
       paramLabel = "HOST",
-      description = "A name, *.domain or IP address under which HTTPS will be reached.")
+      description = "A name, *.domain or IP address under which HTTPS will be reached. Default: those that the folder has.")
   private List<String> hosts = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
-    if (Authority.issue(folder, hosts)) {
+    List<String> gone = new ArrayList<>(hosts.isEmpty() ? List.of() : formerHosts());
+if (Authority.issue(folder, hosts)) {
       System.err.println(
           "The folder had no token, so it has a new one. If nodes already use another, copy that over it.");
+    }
+    gone.removeAll(Authority.hostsIn(folder));
+    if (!gone.isEmpty()) {
+      System.err.println("The certificates no longer name these hosts: " + String.join(",", gone));
     }
     System.out.println(folder.toAbsolutePath());
     System.err.printf(
@@ -41,5 +46,14 @@ final class CredentialsCommand implements Callable<Integer> {
             + "Name it with --credentials or %s.%n",
         Authority.KEY_FILE, Credentials.VARIABLE);
     return 0;
+  }
+
+  /** Naming the hosts replaces a certificate that cannot be read. */
+  private List<String> formerHosts() {
+    try {
+      return Authority.hostsIn(folder);
+    } catch (IOException _) {
+      return List.of();
+    }
   }
 }

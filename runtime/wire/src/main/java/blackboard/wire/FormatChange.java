@@ -14,6 +14,12 @@ public enum FormatChange {
   /** A restore's pause covers every rule, is told from an operator's, and is lifted at once. */
   RESTORED_PAUSES(8),
 
+  /** A node accepts named tokens under a lease, and the map lists those that left unheard. */
+  NODE_LEASES(8),
+
+  /** A restore may shut a dropped space's tokens out although its caller's is one of them. */
+  SHUTTING_OUT_TOKENS(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

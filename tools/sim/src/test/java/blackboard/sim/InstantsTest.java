@@ -108,6 +108,37 @@ class InstantsTest {
     assertThat(leftAfter(25)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void slowAnswersAndDeadNodesLendNoSupportToAFastClock(int seed) {
+    var random = new Random(seed * 7919L);
+    script = new Script(3, 6, new Offers(false));
+    List<SimNode> nodes = new ArrayList<>(script.cluster.nodes());
+    Collections.shuffle(nodes, random);
+    long firstMillis = script.clients.process.epochMillis() + 10_000;
+    List<Offer> offers = LongStream.range(0, 600).mapToObj(id -> new Offer(id, Instant.ofEpochMilli(firstMillis + 100 * id))).toList();
+    script.await(script.space.write(offers));
+    boolean dies = seed % 4 == 0;
+    if (dies) {
+      // No two running clocks are ever fast together.
+      nodes.get(1).process().stepWallClock(60 * SECONDS);
+      script.runFor(6 * SECONDS);
+      nodes.get(1).kill();
+      script.runFor(12 * SECONDS);
+    }
+    nodes.getFirst().process().stepWallClock(60 * SECONDS);
+    for (int turn = 0; turn < 12; turn++) {
+      if (!dies) nodes.get(1).process().standStill(random.nextLong(SECONDS / 2, 2 * SECONDS));
+      for (int look = 0; look < 8; look++) {
+        script.runFor(SECONDS / 4);
+        long left = script.await(script.clients.insist(() -> script.space.count(Match.of(Offer.class))));
+        long mayBeDue = (script.clients.process.epochMillis() + 300 - firstMillis) / 100 + 1;
+        assertThat(offers.size() - left).isLessThanOrEqualTo(Math.max(0, mayBeDue));
+      }
+    }
+    assertThat(leftAfter(70)).isEmpty();
+  }
+
   @Test
   void aDeadNodesClockStillOutvotesASlowOne() {
     script = new Script(3, 6, new Offers(false));

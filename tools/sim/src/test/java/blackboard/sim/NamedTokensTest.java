@@ -1,5 +1,9 @@
 package blackboard.sim;
 
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.ClusterMap;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +105,59 @@ class NamedTokensTest {
     heal.run();
     script.runFor(10 * SECONDS);
     assertThat(knock(late, ping())).containsExactly("Answer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatIsRemovedBehindACutIsListedUntilItsLeasesHaveEnded(boolean restarts) {
+    var _ = script.isolate(node);
+    script.runFor(60 * SECONDS);
+    script.await(script.clients.change(new ControlRequest.Remove(3, List.of(3), false)));
+    script.runFor(60 * SECONDS);
+    revoke();
+    assertThat(leaderMap().member(3)).isEmpty();
+    List<String> open = knock(revoked, ping());
+
+    
+    for (int minutes = 10; minutes <= 130; minutes += 10) {
+      if (restarts) {
+        node.kill();
+        node.start();
+      }
+      script.runFor(600 * SECONDS);
+      if (minutes <= 120) assertThat(leaderMap().roll().departures()).hasSize(1);
+      assertThat(leasesForAnHour()).as("minute " + minutes).isEqualTo(minutes <= 50);
+      assertThat(knock(revoked, ping())).containsExactly(minutes <= 50 ? "Answer" : "closed");
+    }
+    assertThat(open).as("a lapse is no revocation").containsExactly("Answer", "closed");
+    script.runFor(300 * SECONDS);
+    assertThat(leaderMap().roll().departures()).isEmpty();
+  }
+
+  @Test
+  void aNodesLeaseReturnsWithItsCluster() {
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.runFor(7200 * SECONDS);
+    node.start();
+    script.runFor(60 * SECONDS);
+    assertThat(knock(kept, ping())).containsExactly("closed");
+    script.cluster.node(1).start();
+    script.runFor(10 * SECONDS);
+    assertThat(knock(kept, ping())).containsExactly("Answer");
+    script.runFor(4000 * SECONDS);
+    assertThat(knock(kept, ping())).containsExactly("Answer");
+  }
+
+  private ClusterMap leaderMap() {
+    return script.cluster.map().orElseThrow();
+  }
+
+  /** A new service gets its lease only once the node has saved it. */
+  private boolean leasesForAnHour() {
+    var beat = new NodeRequest.ServiceBeat(7, Long.MAX_VALUE, 3_600_000);
+    script.await(script.clients.operator().node(node.address(), beat));
+    script.runFor(SECONDS);
+    return ((NodeReply.OwnersDigest) script.await(script.clients.operator().node(node.address(), beat))).isLeased();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package blackboard.client.backup;
 
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.FormatChange;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.access.Grant;
@@ -14,23 +16,44 @@ import java.util.stream.Collectors;
 public final class FormerTokens {
   private FormerTokens() {}
 
+  /** Makes the request that ends a restore and settles the tokens. */
+  public interface Finish {
+    ControlRequest.Change of(long token, int space);
+  }
+
   /**
-   * They do for a backup of that very space, and not for one that had another name. Of any other
-   * only the operator knows whose it is, so the restore is refused.
+   * Unless the operator has said, they hold for a backup of that very space, and for any that one
+   * of their holders restores. Of another backup of that name only the operator knows whose it is,
+   * so the restore is refused.
    *
    * @param shownToken that of the caller, who may be one of their holders
    */
-  public static boolean hold(
-      ClusterMap map, String name, BackupFile.Head head, Optional<String> shownToken) {
-    if (!head.spec().name().equals(name)) return false;
+  public static Finish finish(
+      ClusterMap map, String name, BackupFile.Head head, Optional<Boolean> keeps, Optional<String> shownToken) {
     List<Grant> former =
         map.tokens().stream().filter(it -> it.spaces().contains(Grant.dropped(name))).toList();
-    boolean isOfDroppedSpace =
-        head.cluster() == map.cluster()
-            && SpentVersions.Name.of(head.spec()).end() == map.roll().spent().end(name);
     boolean isHeir =
         shownToken.map(map.grants()::judge).orElse(null) instanceof Grants.Admitted(Grant own)
             && former.stream().anyMatch(it -> it.digest().equals(own.digest()));
+    if (keeps.orElseGet(() -> hold(map, name, head, former, isHeir))) {
+      return ControlRequest.FinishRestore::new;
+    }
+    boolean canShutOut = map.level().has(FormatChange.SHUTTING_OUT_TOKENS);
+    if (keeps.isPresent() && isHeir && former.size() > 1 && !canShutOut) {
+      throw new Refused(
+          Reason.INVALID,
+          "your own token named the dropped space, so the last release would let all its tokens in;"
+              + " restore with other credentials, or run 'blackboard cluster finalize' first");
+    }
+    return (token, space) -> new ControlRequest.FinishRenamedRestore(token, space, keeps.isPresent() && canShutOut);
+  }
+
+  private static boolean hold(
+      ClusterMap map, String name, BackupFile.Head head, List<Grant> former, boolean isHeir) {
+    if (!head.spec().name().equals(name)) return false;
+    boolean isOfDroppedSpace =
+        head.cluster() == map.cluster()
+            && SpentVersions.Name.of(head.spec()).end() == map.roll().spent().end(name);
     if (former.isEmpty() || isOfDroppedSpace || isHeir) return true;
     throw new Refused(
         Reason.INVALID,

@@ -38,7 +38,7 @@ final class MapAfterLoss {
             roll.admissions(),
             roll.removals(),
             roll.remains(),
-            spent(known, leaps)),
+            spent(known, leaps), roll.departures()),
         known.replications(),
         known.tokens());
   }

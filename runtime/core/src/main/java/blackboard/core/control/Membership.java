@@ -154,6 +154,8 @@ final class Membership {
             ? new Member(id, join.profile(), freeSlot(map), true, false)
             : new Member(id, join.profile(), old.slot(), true, old.draining());
     if (!member.equals(old)) {
+// The folder that an empty one replaces may have granted leases that no other lists.
+if (old != null && join.cluster() == 0) Departures.note(old, draft);
       draft.edit(new MapDelta.PutMember(member));
       if (old == null) {
         long boot = join.profile().boot();
@@ -201,7 +203,8 @@ final class Membership {
       if (unwanted
           && !holders.contains(node)
           && (map.roll().dropAwaiting(node).isEmpty() || map.roll().isRemoved(node))) {
-        draft.edit(new MapDelta.RemoveMember(member.id()));
+        Departures.note(member, draft);
+draft.edit(new MapDelta.RemoveMember(member.id()));
         lastLeftVersion = draft.version();
       }
     }

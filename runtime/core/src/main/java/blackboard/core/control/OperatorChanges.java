@@ -54,7 +54,9 @@ public final class OperatorChanges {
           finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
       case ControlRequest.FinishRenamedRestore finish ->
           finishRestore(
-              finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
+              finish.space(), draft, name -> {
+if (finish.shutsOut()) TokenChanges.passOnlyTo(caller, name, draft);
+TokenChanges.spaceCreated(name, caller, draft);});
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule it -> pause(it.space(), old -> PauseChanges.set(old, it.rule(), it.paused()), draft);
 case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, draft);

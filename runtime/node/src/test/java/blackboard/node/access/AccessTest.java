@@ -449,6 +449,22 @@ class AccessTest {
   }
 
   @Test
+  void theFlagShutsTokensOutAlsoIfOneOfTheirHoldersRestores() {
+    remake("sandbox", cluster.owner);
+    Path backup = folder.resolve("sandbox.backup");
+    assertThat(cluster.run(OWNER, "backup --space sandbox " + backup).exit()).isZero();
+    String keeper = cluster.add("tender", "--role admin --space sandbox");
+    String guest = cluster.add("guest", "--role write --space sandbox");
+    cluster.owner.drop("sandbox");
+
+    Ran restore = cluster.run("tender", "restore --no-keep-tokens " + backup);
+    assertThat(restore.exit()).as(restore.err()).isZero();
+    new Access(cluster.owner.client()).revoke("nobody", LONG);
+    assertThat(takeFrom("sandbox", guest)).isEqualTo(401);
+    assertThat(takeFrom("sandbox", keeper)).isEqualTo(200);
+  }
+
+  @Test
   void aSpaceThatWasDroppedToBeReplacedLeavesNoTokensToAnotherCallersDeploy() {
     remake("left", cluster.owner);
     String former = cluster.add("former", "--role write --space left");

@@ -54,4 +54,10 @@ public record MapDelta(long version, List<Edit> edits) {
 
   @Since(7)
   public record Promote(int space, Promotion how) implements Edit {}
+
+  @Since(8)
+  public record Depart(Departure departure) implements Edit {}
+
+  @Since(8)
+  public record AgeDepartures(int minutes) implements Edit {}
 }
