@@ -22,6 +22,25 @@ A service judges tokens by its own copy, so that `stale=ok` answers while no nod
 - The lease is checked at each request, and by both clocks. A timer would come too late after a pause, and the monotonic clock stops while a machine is suspended.
 - A node that once granted a lease may never hear the goodbye. So the goodbye stays listed, and any node's word that the service has left or has heard is enough.
 
+## A lease for nodes
+
+0.7.0 called it a bound that a node which is removed behind a cut accepts tokens for ever: it hears the same as when all others are down, and tokens must work then. The flaw is in "must". A service already stops after an hour without any node, and a node with no working group serves nothing but its services' stale lookups.
+
+| Option | Verdict |
+|---|---|
+| Renew only with the control group's word | Named tokens would end in an outage of that group, while partitions serve. |
+| Name a removed node for ever | No revocation would succeed again. |
+| **Renew while any of the node's groups has a leader, or the control group answers** | Chosen. A node leaves the map only once it holds no group, so its last renewal comes before its removal. |
+
+- The lease is saved with its wall time, so a restart does not renew it. The first version saved it only when that time had moved five minutes from zero, which the simulator's clock had not.
+- A leader that is known just after a long pause is from before the pause, so ten beats must pass first.
+- Closing a lapsed node's connections went through the code for revocations, which would have told clients to give up for good.
+- The control leader has no wall clock. The map counts the minutes down in steps of five, so leaders that change often still get there.
+- A service may ask for a lease of over an hour. A node that is out of touch grants only what ends within two hours of its own last renewal.
+- An empty disk in the place of a silent node forgets that node's leases too, so it counts as a departure.
+
+What is left: nodes that are removed with an accepted loss may still be a partition's majority, and renew each other. And a drained node that was not in the control group takes with it any lease that it alone granted, in the hour before, to a service that has since been cut off from all nodes.
+
 ## An accepted loss
 
 [No system can keep a revocation](bounds/an-accepted-loss-undoes-revocations.md) that every remaining folder has missed.

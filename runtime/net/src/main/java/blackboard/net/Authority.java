@@ -1,6 +1,5 @@
 package blackboard.net;
 
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -17,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -101,14 +101,21 @@ public final class Authority {
       Path file = folder.resolve(name);
       if (!Files.exists(file)) continue;
       try {
-        var own = KeyFiles.open(file.toString(), Optional.of(read(file))).orElseThrow().chain().getFirst();
+        var own =
+            KeyFiles.open(file.toString(), Optional.of(read(file)))
+                .orElseThrow()
+                .chain()
+                .getFirst();
         return Stream.ofNullable(own.getSubjectAlternativeNames())
             .flatMap(Collection::stream)
             .map(it -> String.valueOf(it.get(1)))
             .filter(it -> !List.of("localhost", "127.0.0.1", "0:0:0:0:0:0:0:1").contains(it))
             .toList();
       } catch (GeneralSecurityException | IOException e) {
-        throw new IOException("cannot read the hosts in %s: %s. Name them with --host".formatted(file, e.getMessage()), e);
+        throw new IOException(
+            "cannot read the hosts in %s: %s. Name them with --host"
+                .formatted(file, e.getMessage()),
+            e);
       }
     }
     return List.of();

@@ -34,7 +34,8 @@ class AuthorityTest {
   void aRenewalKeepsTheHostsUnlessItNamesOthers() throws IOException {
     Authority.issue(folder, List.of("a.example", "*.b.example", "10.0.0.7", "fd00::1"));
     Authority.issue(folder, List.of());
-    assertThat(Authority.hostsIn(folder)).containsExactly("a.example", "*.b.example", "10.0.0.7", "fd00:0:0:0:0:0:0:1");
+    assertThat(Authority.hostsIn(folder))
+        .containsExactly("a.example", "*.b.example", "10.0.0.7", "fd00:0:0:0:0:0:0:1");
     Authority.issue(folder, List.of("c.example"));
     assertThat(Authority.hostsIn(folder)).containsExactly("c.example");
   }

@@ -26,13 +26,14 @@ final class CredentialsCommand implements Callable<Integer> {
       names = "--host",
       split = ",",
       paramLabel = "HOST",
-      description = "A name, *.domain or IP address under which HTTPS will be reached. Default: those that the folder has.")
+      description =
+          "A name, *.domain or IP address under which HTTPS will be reached. Default: those that the folder has.")
   private List<String> hosts = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
     List<String> gone = new ArrayList<>(hosts.isEmpty() ? List.of() : formerHosts());
-if (Authority.issue(folder, hosts)) {
+    if (Authority.issue(folder, hosts)) {
       System.err.println(
           "The folder had no token, so it has a new one. If nodes already use another, copy that over it.");
     }

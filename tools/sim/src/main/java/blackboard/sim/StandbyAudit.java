@@ -108,7 +108,7 @@ final class StandbyAudit {
         if (part instanceof BackupFile.Contents(var some)) expected.addAll(some);
       }
       // A tuple on its way back is in its bag after the first run.
-if ( expected.stream().anyMatch(Content.WaitingReturn.class::isInstance)) {
+      if (expected.stream().anyMatch(Content.WaitingReturn.class::isInstance)) {
         return completedFuture(true);
       }
     } catch (IOException e) {

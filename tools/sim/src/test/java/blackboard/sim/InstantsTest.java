@@ -116,7 +116,10 @@ class InstantsTest {
     List<SimNode> nodes = new ArrayList<>(script.cluster.nodes());
     Collections.shuffle(nodes, random);
     long firstMillis = script.clients.process.epochMillis() + 10_000;
-    List<Offer> offers = LongStream.range(0, 600).mapToObj(id -> new Offer(id, Instant.ofEpochMilli(firstMillis + 100 * id))).toList();
+    List<Offer> offers =
+        LongStream.range(0, 600)
+            .mapToObj(id -> new Offer(id, Instant.ofEpochMilli(firstMillis + 100 * id)))
+            .toList();
     script.await(script.space.write(offers));
     boolean dies = seed % 4 == 0;
     if (dies) {
@@ -131,7 +134,8 @@ class InstantsTest {
       if (!dies) nodes.get(1).process().standStill(random.nextLong(SECONDS / 2, 2 * SECONDS));
       for (int look = 0; look < 8; look++) {
         script.runFor(SECONDS / 4);
-        long left = script.await(script.clients.insist(() -> script.space.count(Match.of(Offer.class))));
+        long left =
+            script.await(script.clients.insist(() -> script.space.count(Match.of(Offer.class))));
         long mayBeDue = (script.clients.process.epochMillis() + 300 - firstMillis) / 100 + 1;
         assertThat(offers.size() - left).isLessThanOrEqualTo(Math.max(0, mayBeDue));
       }

@@ -1,9 +1,5 @@
 package blackboard.sim;
 
-import blackboard.wire.control.NodeReply;
-import blackboard.wire.control.ClusterMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,14 +14,18 @@ import blackboard.wire.access.Grant;
 import blackboard.wire.access.Role;
 import blackboard.wire.access.Token;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What holds for a named token through detours, outages and losses. */
 class NamedTokensTest {
@@ -118,7 +118,6 @@ class NamedTokensTest {
     assertThat(leaderMap().member(3)).isEmpty();
     List<String> open = knock(revoked, ping());
 
-    
     for (int minutes = 10; minutes <= 130; minutes += 10) {
       if (restarts) {
         node.kill();
@@ -157,7 +156,9 @@ class NamedTokensTest {
     var beat = new NodeRequest.ServiceBeat(7, Long.MAX_VALUE, 3_600_000);
     script.await(script.clients.operator().node(node.address(), beat));
     script.runFor(SECONDS);
-    return ((NodeReply.OwnersDigest) script.await(script.clients.operator().node(node.address(), beat))).isLeased();
+    return ((NodeReply.OwnersDigest)
+            script.await(script.clients.operator().node(node.address(), beat)))
+        .isLeased();
   }
 
   @Test

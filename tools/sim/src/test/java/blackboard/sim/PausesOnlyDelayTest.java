@@ -76,7 +76,7 @@ class PausesOnlyDelayTest {
           .flatMap(job ->
               all.stream()
                   .filter(it -> it.wants(job))
-                  .sorted(Comparator.comparing(Rival::waitSeconds))
+                  .sorted(Comparator.comparingInt(Rival::waitSeconds))
                   .limit(1)
                   .map(it -> new Done(job.id(), it.name())))
           .toList();
@@ -133,7 +133,8 @@ class PausesOnlyDelayTest {
       // The first of each pair waits for the paused rule, and the merge may set it free.
       List<Job> held =
           jobs(random, 0).stream()
-              .filter(job -> program.outcome(List.of(job)).stream().allMatch(it -> paused.contains(it.by())))
+              .filter(job ->
+                  program.outcome(List.of(job)).stream().allMatch(it -> paused.contains(it.by())))
               .toList();
       script.await(script.space.write(held));
     }
@@ -237,7 +238,6 @@ class PausesOnlyDelayTest {
     script.await(script.space.write(OVERDUE, new Visit(1)));
     script.runFor(120 * SECONDS);
     assertThat(all(script.space, Session.class)).containsExactly(OVERDUE);
-    
   }
 
   private <T extends Record> List<T> all(AsyncSpace space, Class<T> type) {

@@ -1,12 +1,12 @@
 package blackboard.client.backup;
 
-import blackboard.wire.control.ControlRequest;
-import blackboard.wire.FormatChange;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.FormatChange;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Grants;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.SpentVersions;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,11 @@ public final class FormerTokens {
    * @param shownToken that of the caller, who may be one of their holders
    */
   public static Finish finish(
-      ClusterMap map, String name, BackupFile.Head head, Optional<Boolean> keeps, Optional<String> shownToken) {
+      ClusterMap map,
+      String name,
+      BackupFile.Head head,
+      Optional<Boolean> keeps,
+      Optional<String> shownToken) {
     List<Grant> former =
         map.tokens().stream().filter(it -> it.spaces().contains(Grant.dropped(name))).toList();
     boolean isHeir =
@@ -45,7 +49,8 @@ public final class FormerTokens {
           "your own token named the dropped space, so the last release would let all its tokens in;"
               + " restore with other credentials, or run 'blackboard cluster finalize' first");
     }
-    return (token, space) -> new ControlRequest.FinishRenamedRestore(token, space, keeps.isPresent() && canShutOut);
+    return (token, space) ->
+        new ControlRequest.FinishRenamedRestore(token, space, keeps.isPresent() && canShutOut);
   }
 
   private static boolean hold(

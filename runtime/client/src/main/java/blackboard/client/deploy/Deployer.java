@@ -460,7 +460,12 @@ public final class Deployer {
         .change(
             token ->
                 new ControlRequest.UpgradeSpace(
-                    terms.token.orElse(token), from.id(), from.revision(), jar, layout, rulesToPause(from)),
+                    terms.token.orElse(token),
+                    from.id(),
+                    from.revision(),
+                    jar,
+                    layout,
+                    rulesToPause(from)),
             terms.isGivenUp())
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }

@@ -124,7 +124,7 @@ public final class Needs {
       case ControlRequest.Replicate it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.PauseRule it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.ResumeAll it -> new ById(Need.ADMIN, it.space());
-case ControlRequest.Revise it -> new ById(Need.ADMIN, it.space());
+      case ControlRequest.Revise it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.RetireSpace it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.DropSpace it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.Protect it -> new ById(Need.ADMIN, it.space());

@@ -1,6 +1,5 @@
 package blackboard.core.agent;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import blackboard.core.host.Host;
@@ -12,6 +11,7 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Departure;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * This node's right to accept named tokens. Behind a cut it may have been removed, and then no
@@ -106,7 +106,8 @@ final class NodeLease {
   }
 
   private void save() {
-    if (savedEpochMillis.stream().allMatch(it -> Math.abs(last.epochMillis - it) >= SAVE_MILLIS)) { savedEpochMillis = OptionalLong.of(last.epochMillis);
+    if (savedEpochMillis.stream().allMatch(it -> Math.abs(last.epochMillis - it) >= SAVE_MILLIS)) {
+      savedEpochMillis = OptionalLong.of(last.epochMillis);
       parts.storage().saveBlob(BLOB, MILLIS.encode(last.epochMillis), () -> {});
     }
   }
@@ -117,6 +118,7 @@ final class NodeLease {
   }
 
   private Sign now() {
-    return new Sign(Math.floorDiv(parts.network().nanos(), 1_000_000), parts.network().epochMillis());
+    return new Sign(
+        Math.floorDiv(parts.network().nanos(), 1_000_000), parts.network().epochMillis());
   }
 }

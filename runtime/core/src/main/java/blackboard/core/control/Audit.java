@@ -105,7 +105,7 @@ final class Audit {
           "%s the rule '%s' of %s"
               .formatted(it.paused() ? "pauses" : "resumes", it.rule(), space(it.space(), map));
       case ControlRequest.ResumeAll it -> "resumes the rules of " + space(it.space(), map);
-case ControlRequest.Replicate it ->
+      case ControlRequest.Replicate it ->
           "gives %s %d replicas".formatted(space(it.space(), map), it.replicas());
       case ControlRequest.RetireSpace it -> "drops " + space(it.space(), map);
       case ControlRequest.DropSpace it ->

@@ -38,7 +38,8 @@ final class MapAfterLoss {
             roll.admissions(),
             roll.removals(),
             roll.remains(),
-            spent(known, leaps), roll.departures()),
+            spent(known, leaps),
+            roll.departures()),
         known.replications(),
         known.tokens());
   }
@@ -59,7 +60,8 @@ final class MapAfterLoss {
         spec.program(),
         spec.layout(),
         spec.pausedRules(),
-        spec.passesPausedTimers(), spec.restoredPauses());
+        spec.passesPausedTimers(),
+        spec.restoredPauses());
   }
 
   /** A lost space may have had any name. */

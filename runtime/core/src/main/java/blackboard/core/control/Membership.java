@@ -154,8 +154,8 @@ final class Membership {
             ? new Member(id, join.profile(), freeSlot(map), true, false)
             : new Member(id, join.profile(), old.slot(), true, old.draining());
     if (!member.equals(old)) {
-// The folder that an empty one replaces may have granted leases that no other lists.
-if (old != null && join.cluster() == 0) Departures.note(old, draft);
+      // The folder that an empty one replaces may have granted leases that no other lists.
+      if (old != null && join.cluster() == 0) Departures.note(old, draft);
       draft.edit(new MapDelta.PutMember(member));
       if (old == null) {
         long boot = join.profile().boot();
@@ -204,7 +204,7 @@ if (old != null && join.cluster() == 0) Departures.note(old, draft);
           && !holders.contains(node)
           && (map.roll().dropAwaiting(node).isEmpty() || map.roll().isRemoved(node))) {
         Departures.note(member, draft);
-draft.edit(new MapDelta.RemoveMember(member.id()));
+        draft.edit(new MapDelta.RemoveMember(member.id()));
         lastLeftVersion = draft.version();
       }
     }

@@ -1,6 +1,5 @@
 package blackboard.core.control;
 
-import java.util.function.UnaryOperator;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
 import blackboard.wire.FormatLevel;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Checks an operator's change, and turns it into edits of the map. */
@@ -54,12 +54,16 @@ public final class OperatorChanges {
           finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
       case ControlRequest.FinishRenamedRestore finish ->
           finishRestore(
-              finish.space(), draft, name -> {
-if (finish.shutsOut()) TokenChanges.passOnlyTo(caller, name, draft);
-TokenChanges.spaceCreated(name, caller, draft);});
+              finish.space(),
+              draft,
+              name -> {
+                if (finish.shutsOut()) TokenChanges.passOnlyTo(caller, name, draft);
+                TokenChanges.spaceCreated(name, caller, draft);
+              });
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
-      case ControlRequest.PauseRule it -> pause(it.space(), old -> PauseChanges.set(old, it.rule(), it.paused()), draft);
-case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, draft);
+      case ControlRequest.PauseRule it ->
+          pause(it.space(), old -> PauseChanges.set(old, it.rule(), it.paused()), draft);
+      case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, draft);
       case ControlRequest.DropSpace drop -> {
         if (draft.map().roll().remains().stream().noneMatch(it -> it.space() == drop.space())) {
           SpaceSpec spec = droppable(draft.map(), drop.space());
@@ -87,8 +91,7 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
       case ControlRequest.RetireSpace retire -> retire(retire, draft);
       case ControlRequest.Revise(long _, int space) -> {
         SpaceSpec old = spec(draft.map(), space);
-        yield new Outcome(
-            revise(draft, old, old.program(), old.layout()), Optional.empty());
+        yield new Outcome(revise(draft, old, old.program(), old.layout()), Optional.empty());
       }
       case ControlRequest.Remove(long _, List<Integer> nodes, boolean atOnce) ->
           remove(nodes, atOnce, draft);
@@ -149,7 +152,8 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
             jar.program(),
             create.layout(),
             create.pausedRules(),
-            create.passesPausedTimers(), create.restoredPauses());
+            create.passesPausedTimers(),
+            create.restoredPauses());
     draft.edit(new MapDelta.AddSpace(new ClusterMap.Space(spec, ring.place(partitions))));
     if (create.replicas() != ClusterMap.USUAL_REPLICAS) {
       draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(spec.id(), create.replicas())));
@@ -282,8 +286,7 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
           "a space was dropped meanwhile that may have had the same versions; restore again");
     }
     settleTokens.accept(name);
-    return new Outcome(
-        revise(draft, old, name, old.program(), old.layout()), Optional.empty());
+    return new Outcome(revise(draft, old, name, old.program(), old.layout()), Optional.empty());
   }
 
   private static void refuseIfTaken(String name, ClusterMap map) throws ControlRefusal {
@@ -299,7 +302,12 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
     if (spec.isRestoring()) {
       draft.edit(new MapDelta.DropSpace(spec.id()));
     } else {
-      revise(draft, PauseChanges.afterDeploy(spec, List.of()), spec.name(), spec.program(), spec.layout());
+      revise(
+          draft,
+          PauseChanges.afterDeploy(spec, List.of()),
+          spec.name(),
+          spec.program(),
+          spec.layout());
     }
   }
 
@@ -314,7 +322,11 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
     }
     Jar jar = jar(upgrade.jar());
     return new Outcome(
-        revise(draft, PauseChanges.afterDeploy(old, upgrade.rulesToPause()), jar.program(), upgrade.layout()),
+        revise(
+            draft,
+            PauseChanges.afterDeploy(old, upgrade.rulesToPause()),
+            jar.program(),
+            upgrade.layout()),
         Optional.of(jar));
   }
 
@@ -323,7 +335,8 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
     SpaceSpec old = spec(draft.map(), space);
     SpaceSpec next = change.apply(old);
     ControlReply reply =
-        next.pausedRules().equals(old.pausedRules()) && next.restoredPauses().equals(old.restoredPauses())
+        next.pausedRules().equals(old.pausedRules())
+                && next.restoredPauses().equals(old.restoredPauses())
             ? new ControlReply.Deployed(old, draft.version())
             : revise(draft, next, old.program(), old.layout());
     return new Outcome(reply, Optional.empty());
@@ -335,7 +348,8 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
     return revise(draft, old, old.name(), program, layout);
   }
 
-  private static ControlReply revise(MapDraft draft, SpaceSpec old, String name, String program, byte[] layout) {
+  private static ControlReply revise(
+      MapDraft draft, SpaceSpec old, String name, String program, byte[] layout) {
     var spec =
         new SpaceSpec(
             old.id(),
@@ -346,7 +360,9 @@ case ControlRequest.ResumeAll it -> pause(it.space(), PauseChanges::resumeAll, d
             old.revision() + 1,
             program,
             layout,
-            old.pausedRules(), old.passesPausedTimers(), old.restoredPauses());
+            old.pausedRules(),
+            old.passesPausedTimers(),
+            old.restoredPauses());
     draft.edit(new MapDelta.ReviseSpace(spec));
     return new ControlReply.Deployed(spec, draft.version());
   }

@@ -43,7 +43,10 @@ public final class ExpiredRows {
     this.room = room;
     this.locks = locks;
     this.matcher = matcher;
-    running = plan.schema.rowExpiries().stream().filter(it -> !paused.contains(it.name()) && !plan.isUsedByPausedRule(it.table())).toList();
+    running =
+        plan.schema.rowExpiries().stream()
+            .filter(it -> !paused.contains(it.name()) && !plan.isUsedByPausedRule(it.table()))
+            .toList();
   }
 
   /** Those that are not paused. */

@@ -115,7 +115,8 @@ final class Logins {
         .forEach((connection, login) -> {
           if (!login.grant().equals(Grant.OWNER) && !good.contains(login.grant())) {
             // One that has only lost a space logs in again.
-            if (!owner.grants().equals(Grants.UNKNOWN) && good.stream().noneMatch(it -> it.digest().equals(login.grant().digest()))) {
+            if (!owner.grants().equals(Grants.UNKNOWN)
+                && good.stream().noneMatch(it -> it.digest().equals(login.grant().digest()))) {
               bar(connection, login.grant().holder() + " has been revoked");
             }
             close(connection);

@@ -173,8 +173,9 @@ final class LeaderParts {
     Schema schema = code.schema();
     List<String> pausedRules = code.spec().pauses().rules();
     engineRevision = code.spec().revision();
-    context.isPausedByRestore = code.spec().isPausedByRestore() && pausedRules.containsAll(schema.pausableNames());
-var next = new Engine(context, senders, room, schema, pausedRules, calls);
+    context.isPausedByRestore =
+        code.spec().isPausedByRestore() && pausedRules.containsAll(schema.pausableNames());
+    var next = new Engine(context, senders, room, schema, pausedRules, calls);
     if (code.spec().passesPausedTimers()) next.passPausedTimers();
     engine = next;
     sweep = new ExpirySweep(context, surroundings, room, next);

@@ -147,7 +147,8 @@ public final class BackupCommands {
     @Option(
         names = "--keep-tokens",
         negatable = true,
-        description = "Whether the tokens of a dropped space of that name hold for this one. Your own always does.")
+        description =
+            "Whether the tokens of a dropped space of that name hold for this one. Your own always does.")
     private @Nullable Boolean keepsTokens;
 
     @Option(

@@ -1,9 +1,9 @@
 package blackboard.node.program;
 
-import java.util.List;
 import blackboard.client.Blackboard;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
+import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +27,10 @@ public abstract sealed class RuleCommand implements Runnable {
   abstract String change(Blackboard connection, String space);
 
   /** {@code blackboard pause}. */
-  @Command(name = "pause", description = "Stops a rule from firing. Its triggers wait, and the tables that it uses keep their rows.")
+  @Command(
+      name = "pause",
+      description =
+          "Stops a rule from firing. Its triggers wait, and the tables that it uses keep their rows.")
   public static final class Pause extends RuleCommand {
     @Parameters(paramLabel = "RULE", description = "The rule's name.")
     private String rule = "";
@@ -49,7 +52,10 @@ public abstract sealed class RuleCommand implements Runnable {
       @Parameters(paramLabel = "RULE", description = "The rule's name.")
       String rule = "";
 
-      @Option(names = "--all", description = "Every paused rule. After 'restore --paused', the backup's own pauses stay.")
+      @Option(
+          names = "--all",
+          description =
+              "Every paused rule. After 'restore --paused', the backup's own pauses stay.")
       boolean isAll;
     }
 
@@ -59,7 +65,8 @@ public abstract sealed class RuleCommand implements Runnable {
         List<String> kept = connection.resumeAll(space).pausedRules();
         return kept.isEmpty()
             ? "all rules of %s are running".formatted(space)
-            : "the rules of %s are running, but for these, which were paused apart from its restore: \"%s\". Resume them by name".formatted(space, String.join("\", \"", kept));
+            : "the rules of %s are running, but for these, which were paused apart from its restore: \"%s\". Resume them by name"
+                .formatted(space, String.join("\", \"", kept));
       }
       connection.pauseRule(space, choice.rule, false);
       return "rule \"%s\" of %s is running".formatted(choice.rule, space);

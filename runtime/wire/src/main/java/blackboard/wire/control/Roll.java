@@ -18,8 +18,10 @@ public record Roll(
     List<Admission> admissions,
     List<Removal> removals,
     List<Remains> remains,
-    SpentVersions spent, @Since(8) List<Departure> departures) {
-  public static final Roll EMPTY = new Roll(0, List.of(), List.of(), List.of(), SpentVersions.NONE, List.of());
+    SpentVersions spent,
+    @Since(8) List<Departure> departures) {
+  public static final Roll EMPTY =
+      new Roll(0, List.of(), List.of(), List.of(), SpentVersions.NONE, List.of());
 
   /**
    * See {@link Incarnation}.
@@ -97,14 +99,16 @@ public record Roll(
               with(without(admissions, it -> it.node() == admission.node()), admission),
               removals,
               remains,
-              spent, departures);
+              spent,
+              departures);
       case MapDelta.RemoveMember(int node) ->
           new Roll(
               Math.max(lastNode, node),
               without(admissions, it -> it.node() == node),
               removals,
               remains,
-              spent, departures);
+              spent,
+              departures);
       case MapDelta.Expel(int node, boolean atOnce) ->
           withRemovals(with(removalsBut(node), new Removal(node, since(node), atOnce)));
       case MapDelta.PutMember(Member member) when !member.draining() ->
@@ -115,18 +119,29 @@ public record Roll(
           new Roll(lastNode, admissions, removals, remains, spent.with(name), departures);
       case MapDelta.DropSpace(int space) ->
           new Roll(
-              lastNode, admissions, removals, without(remains, it -> it.space() == space), spent, departures);
-      case MapDelta.Depart(Departure one) -> withDepartures(with(without(departures, it -> it.node() == one.node()), one));
-case MapDelta.AgeDepartures(int minutes) -> withDepartures(departures.stream().filter(it -> it.minutesLeft() > minutes).map(it -> new Departure(it.node(), it.address(), it.minutesLeft() - minutes)).toList());
-default -> this;
+              lastNode,
+              admissions,
+              removals,
+              without(remains, it -> it.space() == space),
+              spent,
+              departures);
+      case MapDelta.Depart(Departure one) ->
+          withDepartures(with(without(departures, it -> it.node() == one.node()), one));
+      case MapDelta.AgeDepartures(int minutes) ->
+          withDepartures(
+              departures.stream()
+                  .filter(it -> it.minutesLeft() > minutes)
+                  .map(it -> new Departure(it.node(), it.address(), it.minutesLeft() - minutes))
+                  .toList());
+      default -> this;
     };
   }
 
   private Roll withDepartures(List<Departure> next) {
-return new Roll(lastNode, admissions, removals, remains, spent, next);
-}
+    return new Roll(lastNode, admissions, removals, remains, spent, next);
+  }
 
-private Roll withRemovals(List<Removal> next) {
+  private Roll withRemovals(List<Removal> next) {
     return new Roll(lastNode, admissions, next, remains, spent, departures);
   }
 

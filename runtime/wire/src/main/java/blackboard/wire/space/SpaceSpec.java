@@ -1,8 +1,8 @@
 package blackboard.wire.space;
 
-import java.util.Optional;
 import blackboard.wire.codec.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What the control group holds about a space. Every change makes a new revision.
@@ -26,7 +26,8 @@ public record SpaceSpec(
     String program,
     byte[] layout,
     List<String> pausedRules,
-    @Since(7) boolean passesPausedTimers, @Since(8) Optional<RestoredPauses> restoredPauses) {
+    @Since(7) boolean passesPausedTimers,
+    @Since(8) Optional<RestoredPauses> restoredPauses) {
   /** Ends the name of a space that is not whole yet. No user can choose such a name. */
   public static final String RESTORING = " (being restored)";
 
@@ -43,7 +44,18 @@ public record SpaceSpec(
       String program,
       byte[] layout,
       List<String> pausedRules) {
-    this(id, name, partitions, traced, firstVersion, revision, program, layout, pausedRules, false, Optional.empty());
+    this(
+        id,
+        name,
+        partitions,
+        traced,
+        firstVersion,
+        revision,
+        program,
+        layout,
+        pausedRules,
+        false,
+        Optional.empty());
   }
 
   /** Whether a loss of the control group was accepted after an earlier revision was made. */
@@ -80,7 +92,9 @@ public record SpaceSpec(
         revision,
         program,
         other,
-        pausedRules, passesPausedTimers, restoredPauses);
+        pausedRules,
+        passesPausedTimers,
+        restoredPauses);
   }
 
   public SpaceSpec untraced() {
@@ -93,12 +107,28 @@ public record SpaceSpec(
         revision,
         program,
         layout,
-        pausedRules, passesPausedTimers, restoredPauses);
+        pausedRules,
+        passesPausedTimers,
+        restoredPauses);
   }
 
   public SpaceSpec withPauses(List<String> names, Optional<RestoredPauses> restored) {
-    boolean passes = passesPausedTimers && !names.isEmpty() && restored.filter(RestoredPauses::isLifted).isEmpty();
-    return new SpaceSpec(id, name, partitions, traced, firstVersion, revision, program, layout, names, passes, restored.filter(_ -> !names.isEmpty()));
+    boolean passes =
+        passesPausedTimers
+            && !names.isEmpty()
+            && restored.filter(RestoredPauses::isLifted).isEmpty();
+    return new SpaceSpec(
+        id,
+        name,
+        partitions,
+        traced,
+        firstVersion,
+        revision,
+        program,
+        layout,
+        names,
+        passes,
+        restored.filter(_ -> !names.isEmpty()));
   }
 
   public boolean isPausedByRestore() {

@@ -327,7 +327,9 @@ public final class Runner {
     Task task = attempt.task;
     TypePlan.Role role = plan.role(task.rule.trigger());
     Object trigger = role.type().codec().readAll(attempt.input);
-    if ((role.type().merge() != null && !matcher.isCurrent(task, trigger)) || (role.hasPausedRule() && matcher.paused.comesBefore(task.rule, task.high, task.low, task.row))) {
+    if ((role.type().merge() != null && !matcher.isCurrent(task, trigger))
+        || (role.hasPausedRule()
+            && matcher.paused.comesBefore(task.rule, task.high, task.low, task.row))) {
       return Step.STALE;
     }
     if (Tuples.isHeldBack(context.store, role.type(), task.high, task.low, task.row)) {

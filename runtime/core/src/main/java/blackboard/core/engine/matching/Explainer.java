@@ -61,9 +61,9 @@ public record Explainer(
       return "the tuple does not pass the rule's when()";
     }
     if (matcher.paused.comesBefore(rule, tuple.high(), tuple.low(), tuple.row())) {
-return "the tuple waits for a paused rule, which comes first";
-}
-long waitMillis = matcher.dueMillis(rule, tuple) - context.clockMillis;
+      return "the tuple waits for a paused rule, which comes first";
+    }
+    long waitMillis = matcher.dueMillis(rule, tuple) - context.clockMillis;
     if (waitMillis > 0) {
       return "its timer is due in %d ms".formatted(waitMillis);
     }

@@ -1,18 +1,18 @@
 package blackboard.core.engine.matching;
 
 import blackboard.core.engine.tuples.Context;
-import blackboard.core.engine.tuples.WrittenWhilePaused;
-import java.util.Arrays;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.engine.tuples.TypePlan;
 import blackboard.core.engine.tuples.UserCode;
+import blackboard.core.engine.tuples.WrittenWhilePaused;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.RuleDef;
 import blackboard.program.TupleType;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +40,11 @@ public final class PausedTriggers {
 
   private long timerMillis;
   private boolean ignoresTimers;
-private final boolean passesRestored;
+  private final boolean passesRestored;
 
-  PausedTriggers(Context context, TypePlan plan, ToLongBiFunction<RuleDef, Parcel> dueMillis) { this.store = context.store;
-passesRestored = context.isPausedByRestore && plan.schema.inRuns();
+  PausedTriggers(Context context, TypePlan plan, ToLongBiFunction<RuleDef, Parcel> dueMillis) {
+    this.store = context.store;
+    passesRestored = context.isPausedByRestore && plan.schema.inRuns();
     this.plan = plan;
     this.dueMillis = dueMillis;
     searchAnew();
@@ -119,9 +120,7 @@ passesRestored = context.isPausedByRestore && plan.schema.inRuns();
   /** Makes a tuple the witness, if it is one. */
   private boolean consider(Parcel tuple) {
     for (RuleDef rule : plan.pausedRules) {
-      if (rule.trigger().id() == tuple.type()
-          && !isPassed(rule)
-          && isFree(tuple)) {
+      if (rule.trigger().id() == tuple.type() && !isPassed(rule) && isFree(tuple)) {
         // One for which the rule throws waits to be parked, and may be why the rule is paused.
         long due =
             UserCode.orElse(
@@ -137,7 +136,9 @@ passesRestored = context.isPausedByRestore && plan.schema.inRuns();
   }
 
   private boolean isPassed(RuleDef rule) {
-    return rule.isTimed() ? ignoresTimers : passesRestored && !WrittenWhilePaused.has(store, rule.trigger().id());
+    return rule.isTimed()
+        ? ignoresTimers
+        : passesRestored && !WrittenWhilePaused.has(store, rule.trigger().id());
   }
 
   /**
@@ -151,14 +152,17 @@ passesRestored = context.isPausedByRestore && plan.schema.inRuns();
     if (bytes == null) return false;
     var tuple = new Parcel(type, high, low, row, bytes);
     long[] rivals = turnOf(rival, tuple);
-    return plan.pausedRules.stream().anyMatch(rule -> {
-      try {
-        return rule.trigger().id() == type && accepts(rule, tuple) && Arrays.compare(turnOf(rule, tuple), rivals) < 0;
-      } catch (RuntimeException _) {
-        // As for a witness: it waits for the rule to be mended.
-        return true;
-      }
-    });
+    return plan.pausedRules.stream()
+        .anyMatch(rule -> {
+          try {
+            return rule.trigger().id() == type
+                && accepts(rule, tuple)
+                && Arrays.compare(turnOf(rule, tuple), rivals) < 0;
+          } catch (RuntimeException _) {
+            // As for a witness: it waits for the rule to be mended.
+            return true;
+          }
+        });
   }
 
   /** What orders the tasks of one tuple, most weighty first. */

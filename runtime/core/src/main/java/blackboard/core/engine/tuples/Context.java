@@ -55,7 +55,7 @@ public final class Context {
   /** Whether the engine's revision has all its rules paused, as a restore left them. */
   public boolean isPausedByRestore;
 
-/** Revisions from this one on are not known to differ in where a tuple belongs. */
+  /** Revisions from this one on are not known to differ in where a tuple belongs. */
   public int keysRevision;
 
   /** The engine's revision of the program, which may be ahead of the phase's. */

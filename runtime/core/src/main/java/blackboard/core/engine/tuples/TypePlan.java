@@ -50,7 +50,9 @@ public final class TypePlan {
   public record Role(
       TupleType type,
       RuleDef[] rules,
-      boolean triggers, boolean hasPausedRule, boolean shared,
+      boolean triggers,
+      boolean hasPausedRule,
+      boolean shared,
       boolean timed,
       boolean lingers,
       boolean fleeting,
@@ -91,7 +93,15 @@ public final class TypePlan {
                           || input.kind() == InputDef.Kind.EXISTING);
       roles[type.id()] =
           new Role(
-              type, rules, !triggered.isEmpty(), rules.length < triggered.size(), shared, timed, lingers, fleeting, staysDecoded);
+              type,
+              rules,
+              !triggered.isEmpty(),
+              rules.length < triggered.size(),
+              shared,
+              timed,
+              lingers,
+              fleeting,
+              staysDecoded);
     }
     this.pausedRules = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).toList();
     pausedTriggers = this.pausedRules.stream().map(RuleDef::trigger).distinct().toList();
@@ -108,7 +118,9 @@ public final class TypePlan {
 
   /** Whether a paused rule could change a table's rows, which must then not expire. */
   public boolean isUsedByPausedRule(TupleType table) {
-    return pausedRules.stream().flatMap(it -> it.inputs().stream()).anyMatch(it -> it.type() == table);
+    return pausedRules.stream()
+        .flatMap(it -> it.inputs().stream())
+        .anyMatch(it -> it.type() == table);
   }
 
   /** Whether a tuple's arrival could leave its partition smaller. */
