@@ -32,6 +32,17 @@ public abstract sealed class BlackboardException extends RuntimeException {
     return this;
   }
 
+  /** The same, with the stack trace of the present thread. */
+  @Internal
+  public BlackboardException copy() {
+    BlackboardException copy =
+        switch (this) {
+          case Refused it -> new Refused(reason, message, it.isLocal).keeping(it.goal);
+          case Unknown _ -> new Unknown(reason, message);
+        };
+    return copy.retryingAfter(retryAfter);
+  }
+
   /** Never null. */
   @Override
   public String getMessage() {
@@ -83,6 +94,12 @@ public abstract sealed class BlackboardException extends RuntimeException {
     public Refused keeping(String unreached) {
       goal = unreached;
       return this;
+    }
+
+    /** The same for a call that takes no goal. */
+    @Internal
+    public Refused withoutGoal() {
+      return ((Refused) copy()).keeping("");
     }
 
     /** Notes what led to it. */

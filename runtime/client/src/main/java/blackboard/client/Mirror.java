@@ -93,7 +93,8 @@ public final class Mirror implements AutoCloseable {
 
   /** On the loop thread. */
   private Mirror(AsyncSpace space, long maxBytes, List<Types.Binding> bindings, Executor waking) {
-    this.space = space;
+    // A goal would keep it at one version.
+    this.space = new AsyncSpace(space.context.withoutGoal());
     this.open = space.open;
     this.maxBytes = maxBytes;
     this.waking = waking;
@@ -170,7 +171,7 @@ public final class Mirror implements AutoCloseable {
    */
   public MirrorView latest() {
     Refused why = ended;
-    if (why != null) throw new Refused(why.reason(), why.getMessage());
+    if (why != null) throw why.copy();
     if (open.client.isDisplaced()) {
       throw new Refused(
           Reason.UNAVAILABLE,

@@ -347,7 +347,10 @@ class HandoversTest {
     unmute.run();
     script.runFor(20 * SECONDS);
 
-    assertThat(script.readAll(Mail.class)).containsExactly(new Mail(1, 1), new Mail(1, 2));
+    // A late return is a new write, and the part that was not on offer went first.
+    assertThat(script.readAll(Mail.class))
+        .extracting(Mail::number)
+        .isEqualTo(inParts ? List.of(2L, 1L) : List.of(1L, 2L));
   }
 
   @ParameterizedTest
@@ -473,7 +476,7 @@ class HandoversTest {
     script.await(later);
     script.runFor(10 * SECONDS);
 
-    assertThat(script.readAll(Mail.class)).extracting(Mail::number).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(script.readAll(Mail.class)).extracting(Mail::number).containsExactly(2L, 3L, 4L, 1L);
   }
 
   @Test

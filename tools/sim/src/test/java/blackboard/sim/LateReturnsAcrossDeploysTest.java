@@ -187,9 +187,15 @@ class LateReturnsAcrossDeploysTest {
   }
 
   @Test
-  void aMergedOneMergesThere() {
-    AsyncSpace space = returnAndRetry(false, ids().mapToObj(id -> new Sum(id, 1)).toList());
+  void aMergedOneStaysListedAndThenMergesThere() {
+    begin(false);
+    takeAndFallSilent(ids().mapToObj(id -> new Sum(id, 1)).toList());
+    script.await(upgrade(new Shifted(false, SHIFT)));
+    comeBackAndKeep(0);
+    AsyncSpace space = open();
     script.await(space.write(ids().mapToObj(id -> new Sum(id, 2)).toList()));
+    assertThat(script.await(space.parked(COUNT)).total()).isZero();
+    assertThat(script.await(space.resolveInDoubt(Optional.empty(), false)).count()).isPositive();
 
     assertThat(script.await(space.readAll(Match.of(Sum.class))))
         .containsExactlyInAnyOrderElementsOf(ids().mapToObj(id -> new Sum(id, 3)).toList());

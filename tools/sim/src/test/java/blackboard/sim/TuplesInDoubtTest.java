@@ -222,6 +222,9 @@ class TuplesInDoubtTest {
       script.runFor(10 * SECONDS);
       String cursor = script.await(script.space.watch(Match.of(Count.class)));
       var resolved = script.space.resolveInDoubt(Optional.empty(), false);
+      // The return waits for a run first, and the event must come just as that ends.
+      script.await(script.space.freshVersion());
+      script.runFor(key * Timeline.MILLIS);
       script.await(script.space.write(new Event(key, key)));
       script.await(resolved);
       script.finish();

@@ -137,7 +137,18 @@ public final class CallContext {
   }
 
   public CallContext keeping(String goal) {
-    Reads keeping = open.reads.keeping(Tokens.readGoal(goal, open.partitions));
+    return reading(open.reads.keeping(Tokens.readGoal(goal, open.partitions)));
+  }
+
+  public boolean hasGoal() {
+    return !reads.equals(open.reads);
+  }
+
+  public CallContext withoutGoal() {
+    return reading(open.reads);
+  }
+
+  private CallContext reading(Reads other) {
     return new CallContext(
         open,
         typing,
@@ -146,7 +157,7 @@ public final class CallContext {
         room,
         beforeChange,
         isGivenUp,
-        keeping,
+        other,
         lastRevision);
   }
 

@@ -4,17 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
-import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.context.CallContext;
+import blackboard.client.context.FreshRun;
 import blackboard.client.reads.Tokens;
+import blackboard.client.transport.CallParts;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Types;
-import blackboard.client.writes.Writes;
 import blackboard.program.Discards;
 import blackboard.program.Layout;
-import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -26,7 +24,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Retries and discards parked tasks. */
 public final class Unparking {
@@ -35,25 +32,25 @@ public final class Unparking {
   private final Partitions partitions;
   private final Types types;
   private final DiscardCheck check;
-  private final PartitionTable table;
-
-  /** All parts of the call wait for the same one. */
-  private @Nullable CompletableFuture<Reply.Version> freshRun;
+  private final FreshRun freshRun;
+  private final CallParts parts;
 
   public Unparking(CallContext space, Types types) {
     this.space = space;
     this.partitions = space.open.partitions;
     this.types = types;
     this.check = new DiscardCheck(space, types);
-    this.table = Layout.tableOf(types.spec);
+    this.parts = new CallParts(space.open.client.network);
+    this.freshRun = new FreshRun(space);
   }
 
   public CompletableFuture<Long> unpark(Optional<String> id, boolean discard) {
     Optional<Tokens.ParkedTask> one = id.map(this::task);
     return space.open.client.onLoop(() ->
-        one.map(task -> discard ? discard(task) : unconditionally(task, false))
-            .orElseGet(
-                () -> discard ? discardAll() : typesWithTasks().thenCompose(this::retryAll)));
+        parts.outcome(
+            one.map(task -> discard ? discard(task) : unconditionally(task, false))
+                .orElseGet(
+                    () -> discard ? discardAll() : typesWithTasks().thenCompose(this::retryAll))));
   }
 
   public CompletableFuture<Long> discardAnyway(String id) {
@@ -155,42 +152,16 @@ public final class Unparking {
         calls.add(part.at(partition, type));
       }
     }
-    return sum(calls);
-  }
-
-  /** A part that found no task has changed nothing, so it does not make a refusal unsure. */
-  private static CompletableFuture<Long> sum(List<CompletableFuture<Long>> calls) {
-    return Futures.ended(calls)
-        .thenCompose(allDone ->
-            allDone
-                ? completedFuture(calls.stream().mapToLong(CompletableFuture::resultNow).sum())
-                : failedFuture(
-                    Writes.failure(
-                        calls.stream()
-                            .filter(it -> it.isCompletedExceptionally() || it.resultNow() > 0)
-                            .toList(),
-                        "the call")));
+    return Futures.all(calls).thenApply(counts -> counts.stream().mapToLong(it -> it).sum());
   }
 
   private CompletableFuture<Long> inPages(
       int partition, int type, boolean drop, Optional<Reply.Unparked.Rest> rest, long count) {
-    return after(
-            count,
-            send(partition, id -> new Request.Unpark(id, type, Optional.empty(), drop, rest)))
+    return send(partition, id -> new Request.Unpark(id, type, Optional.empty(), drop, rest))
         .thenCompose(page ->
             page.rest().isPresent()
                 ? inPages(partition, type, drop, page.rest(), count + page.count())
                 : completedFuture(count + page.count()));
-  }
-
-  /** A step that follows the change of so many tasks. */
-  private static <T> CompletableFuture<T> after(long count, CompletableFuture<T> step) {
-    return step.exceptionallyCompose(failure ->
-        failedFuture(
-            count > 0 && Futures.cause(failure) instanceof Refused refused
-                ? new Unknown(
-                    refused.reason(), "only part of the call was saved: " + refused.getMessage())
-                : failure));
   }
 
   private CompletableFuture<List<Reply.ParkedTask>> list(int partition, Request.ListParked list) {
@@ -201,17 +172,16 @@ public final class Unparking {
 
   private CompletableFuture<Reply.Unparked> send(
       int partition, Function<RequestId, Request.Change> change) {
-    return afterEarlierWrites(partition)
+    return freshRun
+        .await()
         .thenCompose(_ ->
-            partitions.change(
-                partition, space.whileWanted(change), Reply.Unparked.class, space.timeoutMillis));
-  }
-
-  /** A later tier acts at its own next run, but keeps confirmed writes for the first tier's. */
-  private CompletableFuture<?> afterEarlierWrites(int partition) {
-    if (table.tierOf(partition) == 0) return completedFuture(true);
-    if (freshRun == null)
-      freshRun = space.open.client.onLoop(() -> space.open.reads.fresh(space.timeoutMillis));
-    return freshRun;
+            parts.send(
+                () ->
+                    partitions.change(
+                        partition,
+                        space.whileWanted(change),
+                        Reply.Unparked.class,
+                        space.timeoutMillis),
+                page -> page.count() > 0));
   }
 }

@@ -169,7 +169,7 @@ public final class Hints {
 
   /**
    * One match. While it waits, leaders are only peeked at if that is enough; "none" takes a full
-   * read.
+   * read. The caller's goal counts only until a leader has told of a match, which may be newer.
    */
   public CompletableFuture<List<Found>> read(
       Reads callers,
@@ -183,14 +183,17 @@ public final class Hints {
     var result = new CompletableFuture<List<Found>>();
     var place = new LookingRound.Place();
     new Object() {
+      Reads looking = callers;
+
       void look(OptionalInt hint) {
         long left = endMillis - partitions.millis();
+        if (hint.isPresent()) looking = reads;
         if (abandoned.getAsBoolean()) {
           result.complete(List.of());
         } else if (left <= 0) {
-          Futures.pipe(callers.one(search, needsSnapshot, timeoutMillis, room), result);
+          Futures.pipe(looking.one(search, needsSnapshot, timeoutMillis, room), result);
         } else if (needsSnapshot) {
-          Futures.then(callers.one(search, true, left + timeoutMillis, room), result, this::settle);
+          Futures.then(looking.one(search, true, left + timeoutMillis, room), result, this::settle);
         } else if (hint.isPresent()) {
           Futures.then(
               reads.peek(hint.getAsInt(), search, 1, false, 0, left + timeoutMillis),

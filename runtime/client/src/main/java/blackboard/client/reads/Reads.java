@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -82,6 +84,10 @@ public final class Reads {
 
   private final Partitions partitions;
   private final Waits waits;
+
+  /** For a read that has had to give up the version which its goal got it. */
+  private final Reads withoutGoal;
+
   private final SharedSearches locating;
   private final Map<PageOrder, CompletableFuture<Slice>> readAhead;
 
@@ -91,6 +97,7 @@ public final class Reads {
   public Reads(Partitions partitions) {
     this.partitions = partitions;
     waits = new Waits(partitions, Optional.empty());
+    withoutGoal = this;
     locating = new SharedSearches(partitions);
     readAhead = new HashMap<>();
     pagings = new LinkedHashMap<>();
@@ -99,6 +106,7 @@ public final class Reads {
   private Reads(Reads shared, KeptGoal goal) {
     partitions = shared.partitions;
     waits = new Waits(partitions, Optional.of(goal));
+    withoutGoal = shared.withoutGoal;
     // A search that it shared would give others too old a snapshot.
     locating = new SharedSearches(partitions);
     readAhead = shared.readAhead;
@@ -150,7 +158,7 @@ public final class Reads {
   /** Reads a fresh snapshot. Most reads are over so soon that they need not pin it. */
   public <T> CompletableFuture<T> onSnapshot(
       int first, int end, long timeoutMillis, LongFunction<CompletableFuture<T>> read) {
-    return onSnapshot(first, end, timeoutMillis, () -> fresh(timeoutMillis), read);
+    return onSnapshot(first, end, timeoutMillis, it -> it.fresh(timeoutMillis), read);
   }
 
   /** The same for a read that asks so many of a search's partitions at once. */
@@ -163,7 +171,7 @@ public final class Reads {
         search.first(),
         search.end(),
         timeoutMillis,
-        () -> freshInTurn(search, calls, timeoutMillis, () -> {}),
+        it -> it.freshInTurn(search, calls, timeoutMillis, () -> {}),
         read);
   }
 
@@ -183,20 +191,22 @@ public final class Reads {
       int first,
       int end,
       long timeoutMillis,
-      Supplier<CompletableFuture<Reply.Version>> version,
+      Function<Reads, CompletableFuture<Reply.Version>> version,
       LongFunction<CompletableFuture<T>> read) {
-    LongFunction<CompletableFuture<T>> afresh =
-        unpinnedMillis ->
+    BiFunction<Reads, Long, CompletableFuture<T>> afresh =
+        (reads, unpinnedMillis) ->
             version
-                .get()
+                .apply(reads)
                 .thenCompose(fresh ->
                     new Hold(fresh.version(), first, end, timeoutMillis)
                         .during(unpinnedMillis, () -> read.apply(fresh.version())));
-    CompletableFuture<T> result = afresh.apply(Timings.UNPINNED_MILLIS);
+    CompletableFuture<T> result = afresh.apply(this, Timings.UNPINNED_MILLIS);
     for (int i = 1; i < SNAPSHOT_TRIES; i++) {
       result =
           result.exceptionallyCompose(failure ->
-              Futures.isRefusal(failure, Reason.EXPIRED) ? afresh.apply(0) : failedFuture(failure));
+              Futures.isRefusal(failure, Reason.EXPIRED)
+                  ? afresh.apply(withoutGoal, 0L)
+                  : failedFuture(failure));
     }
     return result;
   }
@@ -279,7 +289,7 @@ public final class Reads {
             search.first(),
             search.end(),
             timeoutMillis,
-            () -> freshInTurn(search, widthOfScan(search), timeoutMillis, beginning),
+            it -> it.freshInTurn(search, widthOfScan(search), timeoutMillis, beginning),
             version ->
                 scan(
                     search,

@@ -305,7 +305,8 @@ public record Takes<T extends Record>(
                               .thenAcceptAsync(
                                   all -> it.accept(all.tuples()), space.open.client.background)),
               Optional.of(left -> giveBack(order, left)));
-      return new Taking(space.open, order, replay, space.room, caller, helpers).run();
+      return Futures.withoutGoal(
+          new Taking(space.open, order, replay, space.room, caller, helpers).run());
     }
 
     /** For an attempt that the call has left behind. */

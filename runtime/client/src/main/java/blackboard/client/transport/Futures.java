@@ -2,6 +2,7 @@ package blackboard.client.transport;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -116,6 +117,15 @@ public final class Futures {
         .handle((_, failure) -> failure == null);
   }
 
+  /** For a change that waits for a snapshot. It must see all earlier writes, so it has no goal. */
+  public static <T> CompletableFuture<T> withoutGoal(CompletableFuture<T> step) {
+    return step.exceptionallyCompose(failure ->
+        failedFuture(
+            cause(failure) instanceof Refused it && it.goal().isPresent()
+                ? it.withoutGoal()
+                : failure));
+  }
+
   public static Throwable cause(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
@@ -146,9 +156,7 @@ public final class Futures {
       throw new Unknown(Reason.UNAVAILABLE, "interrupted while waiting for the cluster");
     } catch (ExecutionException e) {
       throw switch (cause(Objects.requireNonNull(e.getCause()))) {
-        case Refused refused ->
-            new Refused(refused.reason(), refused.getMessage(), refused.isLocal());
-        case Unknown unknown -> new Unknown(unknown.reason(), unknown.getMessage());
+        case BlackboardException known -> known.copy();
         case RuntimeException other -> other;
         case Throwable other -> new IllegalStateException(other);
       };

@@ -23,6 +23,7 @@ import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.scheduling.TaskMemory;
 import blackboard.core.engine.scheduling.UnindexedWaiters;
 import blackboard.core.engine.scheduling.UntriedTasks;
+import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.Audience;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.GrowthAllowance;
@@ -37,6 +38,7 @@ import blackboard.core.engine.tuples.TypePlan;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import java.util.Collection;
@@ -196,18 +198,34 @@ public final class Engine {
     audience.returned(parcel);
   }
 
+  /** Undoes a take whose handover is open, as {@link Tuples#putBack} does. */
+  public void putBack(int type, Away tuple) {
+    audience.returned(place(type, tuple));
+  }
+
   /**
-   * Puts a taken tuple back, as {@link Tuples#putBack} does.
-   *
-   * @param wasMissed whether reads could see that it was gone, which makes this a new arrival
+   * Stores a tuple whose take has become final, at a row that is free unless its bag merges. It has
+   * the place and the age that a write would give it, but is merged as the older of two.
    */
-  public void putBack(int type, Away tuple, boolean wasMissed) {
+  public void returnLate(Parcel tuple) {
+    Optional<Arrival> arrival = matcher.arrivalOfMerged(tuple);
+    var anew =
+        new Away(
+            new Position(tuple.key(), tuple.row()),
+            tuple.bytes(),
+            false,
+            arrival.stream().mapToLong(Arrival::millis).findAny(),
+            0,
+            arrival.map(Arrival::number).orElse(Arrival.NO_NUMBER));
+    Parcel placed = place(tuple.type(), anew);
+    audience.arrived(tuple.atRow(placed.row()));
+    audience.returned(placed);
+  }
+
+  private Parcel place(int type, Away tuple) {
     Parcel placed = Tuples.putBack(context.store, plan.schema, type, tuple, context::newNumber);
     returned(placed.spot(), placed.row());
-    if (wasMissed) {
-      audience.arrived(new Parcel(type, placed.high(), placed.low(), placed.row(), tuple.bytes()));
-    }
-    audience.returned(placed);
+    return placed;
   }
 
   /** While it does, nothing may look at the tuples, and only {@link #mergeOwed} may follow. */

@@ -19,6 +19,7 @@ import blackboard.wire.space.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A partition's tuples in doubt. One leaves the list only if its taker confirms it, if it is back
@@ -71,6 +72,18 @@ public record DoubtList(Store store) {
     store.scanAt(Trees.META, Trees.META_DOUBTS, take, 0, row -> entries.add(entryOf(row)));
     entries.removeIf(it -> !it.doubt.take().session().equals(session));
     return entries;
+  }
+
+  void forEach(Consumer<Entry> action) {
+    store.scan(
+        Trees.META,
+        Trees.META_DOUBTS,
+        0,
+        0,
+        row -> {
+          if (row.high() == Trees.META_DOUBTS) action.accept(entryOf(row));
+          return row.high() == Trees.META_DOUBTS;
+        });
   }
 
   Page page(DoubtId first, DoubtId last, int most, long mostBytes) {

@@ -8,10 +8,12 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
+import blackboard.core.verbs.DoubtList.Entry;
 import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.Schema;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.DoubtId;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Reply.Way;
@@ -20,6 +22,7 @@ import blackboard.wire.space.TakeId;
 import blackboard.wire.space.Timings;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Moves tuples into the {@link DoubtList}, and out of it at a taker's or an operator's word. */
 record DoubtVerbs(
@@ -36,6 +40,11 @@ record DoubtVerbs(
     Editor editor,
     Sessions sessions,
     UnconfirmedTakes unconfirmed) {
+  /**
+   * In the session of a {@link Request.Rehome}: says that its tuple is stored. That outlasts the
+   * reply, since the tuple stays listed for good if its client dies just then.
+   */
+  private static final long RECEIPT_ROW = 0;
 
   /** For a handover whose taker has fallen silent. Its reply is pinned, so it is there. */
   void lapsed(long handover, Handovers.Stored stored, Schema schema) {
@@ -77,40 +86,68 @@ record DoubtVerbs(
    * what is still listed, so it counts once however late it is repeated.
    */
   Optional<Outcome> endLate(Request.EndHandover end, Turn turn) {
-    Schema schema = turn.engine().schema();
     Set<Position> named = end.returned().stream().map(Away::position).collect(Collectors.toSet());
-    Map<Boolean, List<DoubtList.Entry>> byReturn =
+    Map<Boolean, List<Entry>> byReturn =
         list().of(end.handover(), end.id().session()).stream()
             .filter(it -> !it.doubt().reachedNobody())
             .collect(
                 Collectors.partitioningBy(it -> named.contains(it.doubt().tuple().position())));
-    List<DoubtList.Entry> back = byReturn.getOrDefault(true, List.of());
-    List<DoubtList.Entry> kept =
-        end.isWhole() ? byReturn.getOrDefault(false, List.of()) : List.of();
-    if (!back.isEmpty()) {
+    List<Entry> back = byReturn.getOrDefault(true, List.of());
+    List<Entry> kept = end.isWhole() ? byReturn.getOrDefault(false, List.of()) : List.of();
+    return settle(back, kept, turn);
+  }
+
+  Outcome confirm(Request.Confirm confirm, Turn turn) {
+    TakeId take = confirm.take();
+    Schema schema = turn.engine().schema();
+    var order = new ReturnOrder(context, schema);
+    // In runs a return cannot wait for this, and so may have stayed listed because of the take.
+    List<Doubt> merged =
+        schema.inRuns() && list().count() > 0
+            ? unconfirmed.doubtsOf(take, order::merges)
+            : List.of();
+    Optional<Outcome> wait = Optional.empty();
+    if (unconfirmed.confirm(take)) {
+      reclaim(order.waitingAt(merged), turn.engine());
+      editor.wantVersion(schema);
+    } else {
+      wait = settle(List.of(), list().of(take.number(), take.session()), turn);
+    }
+    return wait.orElseGet(() -> new Ready(editor.saved()));
+  }
+
+  /**
+   * Has some tuples go back for their taker, and strikes others off. Either may free the older
+   * tuples of a merged row, which were given back before.
+   */
+  private Optional<Outcome> settle(List<Entry> back, List<Entry> gone, Turn turn) {
+    Schema schema = turn.engine().schema();
+    var due = new ArrayList<>(back);
+    due.addAll(
+        new ReturnOrder(context, schema)
+            .waitingBeside(Stream.concat(back.stream(), gone.stream()).toList()));
+    if (!due.isEmpty()) {
       editor.refuseIfHeld();
-      Optional<Outcome> wait = needKeys(back, turn);
+      Optional<Outcome> wait = awaitTurn(due, turn);
       if (wait.isPresent()) {
         return wait;
       }
-      back.forEach(it -> list().put(it.id(), it.doubt().undelivered()));
-      var _ =
-          editor.edit(
-              new Edit.Reclaim(back.stream().map(DoubtList.Entry::id).toList()), turn.engine());
-      surroundings.returnedLate(back.size());
     }
-    kept.forEach(it -> list().remove(it, sessions));
-    if (!kept.isEmpty()) {
+    gone.forEach(it -> list().remove(it, sessions));
+    back.forEach(it -> list().put(it.id(), it.doubt().undelivered()));
+    reclaim(due, turn.engine());
+    if (!back.isEmpty()) {
+      surroundings.returnedLate(back.size());
+    } else if (!gone.isEmpty() && !turn.admitsRun()) {
       editor.wantVersion(schema);
     }
     return Optional.empty();
   }
 
-  Outcome confirm(Request.Confirm confirm, Engine engine) {
-    if (unconfirmed.confirm(confirm.take())) {
-      editor.wantVersion(engine.schema());
+  private void reclaim(List<Entry> entries, Engine engine) {
+    if (!entries.isEmpty()) {
+      var _ = editor.edit(new Edit.Reclaim(entries.stream().map(Entry::id).toList()), engine);
     }
-    return new Ready(editor.saved());
   }
 
   Outcome resolve(Request.Resolve resolve, Turn turn, long mostBytes) {
@@ -118,71 +155,88 @@ record DoubtVerbs(
         list().page(resolve.first(), resolve.last(), Integer.MAX_VALUE, mostBytes);
     if (resolve.decision() == Request.Decision.RETURN) {
       editor.refuseIfHeld();
-      return needKeys(page.entries(), turn)
-          .orElseGet(() -> new Ready(putBack(page, turn.engine())));
+      boolean isSingle = resolve.first().equals(resolve.last());
+      return awaitTurn(page.entries(), turn)
+          .orElseGet(() -> new Ready(putBack(page, isSingle, turn.engine())));
     }
-    page.entries().forEach(it -> list().remove(it, sessions));
+    Optional<Outcome> wait = settle(List.of(), page.entries(), turn);
+    if (wait.isPresent()) {
+      return wait.get();
+    }
     if (resolve.decision() == Request.Decision.REHOMED) {
       disown(page.entries());
     }
     return new Ready(new Reply.Resolved(page.entries().size(), List.of(), List.of(), page.next()));
   }
 
-  private Reply putBack(DoubtList.Page page, Engine engine) {
-    Schema schema = engine.schema();
-    var returned = new ArrayList<DoubtList.Entry>();
-    var moved = new ArrayList<Reply.Moved>();
-    var stuck = new ArrayList<Way>();
-    for (DoubtList.Entry entry : page.entries()) {
-      Doubt doubt = entry.doubt();
-      Way way = doubt.wayBack(schema, context);
-      switch (way) {
-        case IN_PLACE -> {
-          doubt.putBack(schema, context).make(context, engine);
-          list().remove(entry, sessions);
-          returned.add(entry);
-        }
-        case ELSEWHERE -> {
-          int partition =
-              doubt
-                  .placeUnder(schema)
-                  .flatMap(it -> doubt.partitionOf(it, schema, context))
-                  .orElseThrow();
-          moved.add(
-              new Reply.Moved(
-                  entry.id(), partition, new Tuple(doubt.type(), doubt.tuple().bytes())));
-        }
-        case REPLACED, REFUSED -> stuck.add(way);
-      }
+  private Reply putBack(DoubtList.Page page, boolean isSingle, Engine engine) {
+    LateReturns.Result result = new LateReturns(context, engine).make(page.entries(), false);
+    if (isSingle && !result.behindNewer().isEmpty()) {
+      throw behindNewer();
     }
-    disown(returned);
-    return new Reply.Resolved(returned.size(), moved, stuck, page.next());
+    disown(result.returned());
+    if (isSingle) {
+      reclaim(new ReturnOrder(context, engine.schema()).waitingBeside(result.returned()), engine);
+    }
+    var stuck = new ArrayList<>(result.stuck());
+    stuck.addAll(Collections.nCopies(result.behindNewer().size(), Way.REPLACED));
+    return new Reply.Resolved(
+        result.returned().size(),
+        result.moving().stream().map(it -> moved(it, engine.schema())).toList(),
+        stuck,
+        page.next());
   }
 
-  private void disown(List<DoubtList.Entry> returned) {
+  private static Refusal behindNewer() {
+    return new Refusal(
+        Reply.Why.CONFLICT,
+        "a newer tuple that it would be merged with is in doubt too; return or discard that"
+            + " first, or return all");
+  }
+
+  private Reply.Moved moved(Entry entry, Schema schema) {
+    Doubt doubt = entry.doubt();
+    int partition =
+        doubt
+            .placeUnder(schema)
+            .flatMap(it -> doubt.partitionOf(it, schema, context))
+            .orElseThrow();
+    return new Reply.Moved(entry.id(), partition, new Tuple(doubt.type(), doubt.tuple().bytes()));
+  }
+
+  private void disown(List<Entry> returned) {
     returned.stream()
-        .map(DoubtList.Entry::doubt)
+        .map(Entry::doubt)
         .collect(Collectors.groupingBy(Doubt::take, LinkedHashMap::new, Collectors.toList()))
         .forEach(unconfirmed::disown);
   }
 
   Outcome rehome(Request.Rehome rehome, Turn turn) {
+    Key receipt = rehome.id().session();
+    if (sessions.find(receipt, RECEIPT_ROW) != null) {
+      return new Ready(editor.saved());
+    }
     editor.refuseIfHeld();
     Engine engine = turn.engine();
     Parcel parcel = Editor.parcel(engine, rehome.tuple());
     if (editor.partitionOf(engine, parcel) != context.partition) {
       throw editor.notOwn();
     }
-    Optional<Outcome> wait = editor.needKeys(List.of(parcel), turn);
+    Optional<Outcome> wait = awaitKeys(List.of(parcel), turn);
     if (wait.isPresent()) {
       return wait.get();
     }
+    var place = new Position(parcel.key(), parcel.row());
     if (!Search.type(engine.schema(), parcel.type()).isBag()) {
       requireVacant(parcel, engine);
+    } else if (new ReturnOrder(context, engine.schema())
+        .anyAwayFrom(new ReturnOrder.MergedRow(parcel.type(), place))) {
+      throw behindNewer();
     }
-    var tuple = new Away(new Position(parcel.key(), parcel.row()), parcel.bytes());
+    var tuple = new Away(place, parcel.bytes());
     new Edit.PutBack(parcel.type(), List.of(tuple), true, OptionalLong.empty())
         .make(context, engine);
+    sessions.keep(receipt, RECEIPT_ROW, new byte[0], Timings.KEEP_FOR_GOOD_MILLIS);
     return new Ready(editor.saved());
   }
 
@@ -193,18 +247,40 @@ record DoubtVerbs(
     }
     if (context.store.contains(Trees.tuples(row.type()), row.high(), row.low(), row.row())) {
       throw new Refusal(
-          Reply.Why.CONFLICT, "a deploy has changed its key, and another row is there");
+          Reply.Why.CONFLICT,
+          "a deploy has changed its key, and another row is there; write what should be there,"
+              + " and discard it");
     }
   }
 
-  private Optional<Outcome> needKeys(List<DoubtList.Entry> entries, Turn turn) {
+  /** What a return of listed tuples must wait for. */
+  private Optional<Outcome> awaitTurn(List<Entry> entries, Turn turn) {
     Schema schema = turn.engine().schema();
-    return editor.needKeys(
+    if (!new ReturnOrder(context, schema).unconfirmedRows(entries).isEmpty()) {
+      throw new Refusal(
+          Reply.Why.BUSY, "a taker has yet to confirm a newer tuple of that row; try again");
+    }
+    return awaitKeys(
         entries.stream()
             .filter(it -> schema.type(it.doubt().type()) != null)
             .flatMap(it -> it.doubt().putBack(schema, context).parcels().stream())
             .toList(),
         turn);
+  }
+
+  /** A return waits as a write does, and also for a taker who may give a merged row back. */
+  private Optional<Outcome> awaitKeys(List<Parcel> parcels, Turn turn) {
+    Engine engine = turn.engine();
+    var order = new ReturnOrder(context, engine.schema());
+    if (turn.admitsRun()
+        && engine
+            .handovers()
+            .anyOfType(
+                type -> order.merges(type) && parcels.stream().anyMatch(it -> it.type() == type))) {
+      return Optional.of(new Outcome.AwaitsRun());
+    }
+    return turn.follow(parcels.stream().map(Parcel::spot))
+        .or(() -> editor.needKeys(parcels, it -> it.merge() != null, turn));
   }
 
   private DoubtList list() {

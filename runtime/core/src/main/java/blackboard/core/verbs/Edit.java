@@ -9,13 +9,11 @@ import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
-import blackboard.program.Schema;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.DoubtId;
 import blackboard.wire.space.Position;
-import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
@@ -102,30 +100,16 @@ public sealed interface Edit {
 
   /**
    * A taker's late return of tuples in doubt. They stay listed until now, so every version has each
-   * in one place or the other. A row that cannot go back stays listed.
+   * in one place or the other.
    */
   @Since(7)
   record Reclaim(List<DoubtId> tuples) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
       var list = new DoubtList(context.store);
-      var sessions = new Sessions(context);
-      Schema schema = engine.schema();
-      for (DoubtList.Entry entry : tuples.stream().flatMap(id -> list.find(id).stream()).toList()) {
-        Doubt doubt = entry.doubt();
-        Reply.Way way = doubt.wayBack(schema, context);
-        boolean goesBack =
-            way == Reply.Way.IN_PLACE
-                || (doubt.storedType(schema).kind().isBag()
-                    && doubt.isAtHome(doubt.tuple().position(), schema, context));
-        // The return of a replaced row only leaves its mark in the trace.
-        if (goesBack || way == Reply.Way.REPLACED) {
-          doubt.putBack(schema, context).make(context, engine);
-        }
-        if (goesBack) {
-          list.remove(entry, sessions);
-        }
-      }
+      var _ =
+          new LateReturns(context, engine)
+              .make(tuples.stream().flatMap(id -> list.find(id).stream()).toList(), true);
     }
   }
 
@@ -151,8 +135,10 @@ public sealed interface Edit {
         }
         if (kind.isBag() && Strays.isOne(parcel, engine)) {
           Strays.park(parcel, kind, context);
+        } else if (isLate) {
+          engine.returnLate(parcel);
         } else {
-          engine.putBack(type, tuple, isLate);
+          engine.putBack(type, tuple);
         }
       }
     }

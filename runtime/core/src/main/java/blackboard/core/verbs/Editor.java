@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What the verbs share: it checks clients' tuples, and makes an edit now or in the next run. */
@@ -38,14 +39,20 @@ record Editor(
   }
 
   Optional<Outcome> needKeys(List<Parcel> parcels, Turn turn) {
+    return needKeys(parcels, _ -> false, turn);
+  }
+
+  /** The same for a change that also needs the keys of some bags that no task sees whole. */
+  Optional<Outcome> needKeys(List<Parcel> parcels, Predicate<TupleType> also, Turn turn) {
     if (!turn.mayMeetReservations()) {
       return Optional.empty();
     }
+    Predicate<TupleType> isNeeded = also.or(Editor::isSeenWhole);
     return turn.need(
         parcels.stream()
             .filter(parcel ->
                 isAheadOfTheSpace()
-                    || isSeenWhole(Search.type(turn.engine().schema(), parcel.type())))
+                    || isNeeded.test(Search.type(turn.engine().schema(), parcel.type())))
             .map(Parcel::spot)
             .collect(Collectors.toCollection(LinkedHashSet::new)));
   }

@@ -39,8 +39,8 @@ final class ReplyLog {
   private static final byte REMEMBERED_TAG =
       Outgoing.REPLIES.encode(new Reply.Remembered(new byte[0]))[0];
 
-  /** A reply, and when it was given. */
-  record Entry(long millis, byte[] reply) {}
+  /** A reply, when it was given, and where it lies. */
+  record Entry(long millis, byte[] reply, long row) {}
 
   private final Store store;
   private final ReplyIndex index;
@@ -68,7 +68,9 @@ final class ReplyLog {
           }
         });
     byte[] bytes = latest[0] == FIRST_ROW ? null : bytesAt(store, latest[0]);
-    return bytes == null ? null : new Entry(new Input(bytes).varLong(), replyAt(store, latest[0]));
+    return bytes == null
+        ? null
+        : new Entry(new Input(bytes).varLong(), replyAt(store, latest[0]), latest[0]);
   }
 
   /** The row of the next reply that is added. */
@@ -111,10 +113,16 @@ final class ReplyLog {
 
   /** Leaves a row only its time, its id and a refusal. */
   void dropReply(Row row) {
+    replace(row.row(), DROPPED);
+  }
+
+  /** Gives a row another reply. It keeps its time and its id. */
+  void replace(long number, byte[] reply) {
+    var row = new Row(KEY, KEY, number, Objects.requireNonNull(bytesAt(store, number)));
     var out = new Output();
     out.raw(Arrays.copyOf(row.bytes(), replyStart(row)));
-    out.raw(DROPPED);
-    store.put(Trees.SESSIONS, KEY, KEY, row.row(), out.toArray());
+    out.raw(reply);
+    store.put(Trees.SESSIONS, KEY, KEY, number, out.toArray());
   }
 
   private static int replyStart(Row row) {

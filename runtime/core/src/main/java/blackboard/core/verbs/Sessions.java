@@ -188,14 +188,16 @@ final class Sessions {
     return replyLog.nextRow();
   }
 
-  /** Changes the reply that repeats under an idempotency key get, if there still is one. */
+  /**
+   * Changes the reply that repeats under an idempotency key get, if there still is one. It keeps
+   * its row, so that many changes take no more room than none.
+   */
   void amendShared(Key session, long sequence, UnaryOperator<Reply> change) {
-    var id = new RequestId(session, sequence, 0, 0);
-    ReplyLog.Entry logged = replyLog.find(id);
+    ReplyLog.Entry logged = replyLog.find(new RequestId(session, sequence, 0, 0));
     if (logged != null) {
       byte[] reply = Outgoing.REPLIES.encode(change.apply(Outgoing.REPLIES.decode(logged.reply())));
       if (!Arrays.equals(reply, logged.reply())) {
-        record(id, reply, logged.millis() - context.clockMillis);
+        replyLog.replace(logged.row(), reply);
       }
     }
   }

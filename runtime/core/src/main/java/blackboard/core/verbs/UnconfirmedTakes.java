@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,18 +62,21 @@ final class UnconfirmedTakes {
     return take;
   }
 
-  /** Returns whether anything was waiting for this. */
+  /** Returns whether the take was waiting for this, and so has nothing in the list. */
   boolean confirm(TakeId take) {
     Stored open = find(store, take.number());
-    if (open != null && open.take.equals(take)) {
-      store.remove(Trees.META, Trees.META_UNCONFIRMED, 0, take.number());
-      open.tuples.forEach(it -> Vacancies.drop(store, open.type, it.position(), take.number()));
-      return true;
+    if (open == null || !open.take.equals(take)) {
+      return false;
     }
-    var list = new DoubtList(store);
-    List<DoubtList.Entry> listed = list.of(take.number(), take.session());
-    listed.forEach(it -> list.remove(it, sessions));
-    return !listed.isEmpty();
+    store.remove(Trees.META, Trees.META_UNCONFIRMED, 0, take.number());
+    open.tuples.forEach(it -> Vacancies.drop(store, open.type, it.position(), take.number()));
+    return true;
+  }
+
+  /** What a take would leave in doubt, if its type passes a test. */
+  List<Doubt> doubtsOf(TakeId take, IntPredicate type) {
+    Stored open = find(store, take.number());
+    return open != null && type.test(open.type) ? doubtsOf(store, take.number()) : List.of();
   }
 
   long dueMillis() {
@@ -119,6 +124,17 @@ final class UnconfirmedTakes {
   static Optional<Position> firstFrom(Store store, long take) {
     return Optional.ofNullable(store.firstAt(Trees.META, Trees.META_UNCONFIRMED, 0, take))
         .map(Search::position);
+  }
+
+  /** The tuples of some types that would fall into doubt. */
+  static List<Doubt> doubtsOf(Store store, Set<Integer> types) {
+    var takes = new ArrayList<Stored>();
+    store.scanAt(
+        Trees.META, Trees.META_UNCONFIRMED, 0, 0, row -> takes.add(STORED.decode(row.bytes())));
+    return takes.stream()
+        .filter(it -> types.contains(it.type))
+        .flatMap(it -> doubtsOf(store, it.take.number()).stream())
+        .toList();
   }
 
   static List<Doubt> doubtsOf(Store store, long take) {

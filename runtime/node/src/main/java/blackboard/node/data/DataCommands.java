@@ -15,6 +15,8 @@ import blackboard.client.Scan;
 import blackboard.client.Space;
 import blackboard.client.idempotency.TupleSource;
 import blackboard.client.takes.Handover;
+import blackboard.client.transport.Futures;
+import blackboard.client.verbs.Resolving;
 import blackboard.node.command.CommandException;
 import blackboard.program.Schema;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -523,6 +526,12 @@ public final class DataCommands {
             space
                 .async()
                 .resolveInDoubt(tuple.filter(id -> !id.equals("all")), discard.isPresent())
+                .exceptionallyCompose(failure -> {
+                  if (!Resolving.isObstacle(failure))
+                    return CompletableFuture.failedFuture(failure);
+                  note(String.valueOf(Futures.cause(failure).getMessage()));
+                  return CompletableFuture.completedFuture(new InDoubt.Resolved(0, 1));
+                })
                 .join();
         print(List.of(Documents.resolved(resolved, discard.isPresent())));
         return resolved.left() == 0;

@@ -11,4 +11,8 @@ public record DoubtId(long take, long index) {
   public DoubtId next() {
     return new DoubtId(take, index + 1);
   }
+
+  public DoubtId previous() {
+    return new DoubtId(take, index - 1);
+  }
 }

@@ -35,6 +35,7 @@ import blackboard.wire.space.Tuple;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,6 +251,20 @@ public final class Matcher {
     if (joins && audience.isListening()) {
       audience.returned(placed);
     }
+  }
+
+  /** What a write would leave noted at a tuple's row, if its bag merges. */
+  public Optional<Arrival> arrivalOfMerged(Parcel at) {
+    Role role = plan.role(at.type());
+    if (role == null || role.type().merge() == null) {
+      return Optional.empty();
+    }
+    if (store.contains(Trees.tuples(at.type()), at.high(), at.low(), at.row())) {
+      return Optional.ofNullable(Arrival.of(store, at.type(), at.high(), at.low(), at.row()));
+    }
+    return role.lingers() || role.timed()
+        ? Optional.of(new Arrival(context.nowMillis(), context.newNumber()))
+        : Optional.empty();
   }
 
   /** Makes as many of the owed merges as this batch may. */
