@@ -18,7 +18,7 @@ A walk begins every hundredth of the age, from a second to a minute. Looking is 
 ## Removing them
 
 In a free-running space a leader removes what it has found in the same batch. In runs, tuples change only in a run, so it leaves a list of places in the inbox, and each row is judged again when that is let in.
-The list goes under the partition's own next run. Clients' writes to a later tier first ask the coordinator for their run, but nobody has been promised one here.
+0.7.0 put the list under the partition's own next run, since nobody had been promised one. That was wrong: see [an expiry's turn](an-expirys-turn.md).
 
 A range of keys would be smaller than a list, but its rows would be walked twice, and nothing would bound the time of one edit.
 
@@ -34,7 +34,7 @@ A move frees nothing. So a full space moves rows only while the bag holds under 
 
 - The time is the one that rules with `at` use, which one fast clock cannot advance.
 - An added `Instant` field reads as the epoch in every stored row, and in every row that an older client writes later. The deploy's count would show the first, but nothing would show the second. So the epoch never expires.
-- A deploy counts the due rows on a snapshot, and only if an expiry is new, shorter, by another field, or deletes what was moved. The count reads the whole table through the client. It takes no hold, since it only asks.
+- A deploy counts the due rows on a snapshot, and only if an expiry is new, shorter, by another field, or deletes what was moved. The count reads the whole table through the client. At first it took no hold, since it only asks, and so [missed rows](bugs/expiry-guard-misses-rows-in-runs.md).
 - `restore --paused` pauses expiries too.
 
 ## Measured

@@ -19,9 +19,11 @@ public final class RowExpiry {
 
   private final Declared declared;
   private final RankedField time;
+  private final String name;
 
   RowExpiry(Declared declared, Layout layout) {
     this.declared = declared;
+    name = "expire " + declared.table.name();
     time =
         new RankedField(
             RankedField.Place.of(layout.types().get(declared.table.id()), declared.field));
@@ -29,7 +31,7 @@ public final class RowExpiry {
 
   /** By which it is paused, as a rule is. */
   public String name() {
-    return "expire " + declared.table.name();
+    return name;
   }
 
   public TupleType table() {
@@ -42,6 +44,11 @@ public final class RowExpiry {
 
   public Optional<Move> move() {
     return declared.move;
+  }
+
+  /** Whether an encoded row's time is not set, so that it never expires. */
+  public boolean lacksTime(byte[] row) {
+    return time.in(new Input(row)).equals(UNSET);
   }
 
   /** Whether an encoded row has expired by some time. */
@@ -57,8 +64,12 @@ public final class RowExpiry {
 
   /** Whether it does to no row what another revision's would not have done to it by then. */
   public boolean isNoHarsherThan(RowExpiry other) {
-    return declared.field == other.declared.field
+    return hasFieldOf(other)
         && ageMillis() >= other.ageMillis()
         && (move().isPresent() || other.move().isEmpty());
+  }
+
+  boolean hasFieldOf(RowExpiry other) {
+    return declared.field == other.declared.field;
   }
 }

@@ -70,6 +70,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private @Nullable String discardAdvice;
   private @Nullable WriteRefusal writeRefusal;
   private @Nullable Retries retries;
+  private @Nullable Duration expiryAge;
   private @Nullable AddedFields lacked;
   private @Nullable LackedParts lackedParts;
 
@@ -215,12 +216,19 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** An encoded tuple in words, for a message. */
   public String describe(byte[] bytes) {
-    return tryOn(bytes, Object::toString)
-        .map(text -> text.length() > MAX_DESCRIBED ? text.substring(0, MAX_DESCRIBED) + "…" : text)
-        .orElse(name);
+    return tryOn(bytes, Object::toString).map(TupleType::shortened).orElse(name);
   }
 
-  private <T> Optional<T> tryOn(byte[] bytes, Function<Object, T> programCode) {
+  /** The same for its key alone. */
+  public Optional<String> describeKey(byte[] bytes) {
+    return tryOn(bytes, tuple -> rawKeyOf(tuple).toString()).map(TupleType::shortened);
+  }
+
+  private static String shortened(String text) {
+    return text.length() > MAX_DESCRIBED ? text.substring(0, MAX_DESCRIBED) + "…" : text;
+  }
+
+  <T> Optional<T> tryOn(byte[] bytes, Function<Object, T> programCode) {
     try {
       return Optional.of(Budget.current().run(() -> programCode.apply(codec.decode(bytes))));
     } catch (RuntimeException | Error _) {
@@ -404,6 +412,11 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return leasedInOrder;
   }
 
+  /** At which a bag's tuples are deleted. */
+  public Optional<Duration> expiryAge() {
+    return Optional.ofNullable(expiryAge);
+  }
+
   public @Nullable Retries retries() {
     return retries;
   }
@@ -514,6 +527,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   @Override
   public Bag<Object, Object> expireAfter(Duration age) {
     owner.expire(this, age);
+    expiryAge = age;
     return this;
   }
 

@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import java.util.Comparator;
+import blackboard.client.Stats;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -158,10 +160,12 @@ class RowExpiryTest {
     script.await(script.space.write(txns(30, 100, now(script), 0)));
     script.finish();
 
-    script.await(script.clients.upgradeJudged(script.spec.id(), new History(pace, 5000, true)));
-    assertThatThrownBy(() ->
-            script.await(
-                script.clients.upgradeJudged(script.spec.id(), new History(pace, 500, false))))
+    int space = script.spec.id();
+    var milder = new History(pace, 5000, true);
+    var harsher = new History(pace, 500, false);
+    script.await(script.clients.upgradeJudged(space, milder, Deployment.DEFAULT));
+    assertThatThrownBy(
+            () -> script.await(script.clients.upgradeJudged(space, harsher, Deployment.DEFAULT)))
         .hasMessageContaining("would at once delete 30 of the 100 rows of Txn");
     assertThat(script.readAll(Txn.class)).hasSize(100);
   }
@@ -186,11 +190,50 @@ class RowExpiryTest {
     script.await(script.space.write(txns(FAULTY, 100, now(script), 0)));
     script.runFor(10 * SECONDS);
     assertThat(script.readAll(Txn.class)).map(Txn::id).containsExactly(FAULTY);
-    assertThat(problems(script)).anyMatch(it -> it.contains("must have the row's key"));
+    assertThat(problems(script))
+        .containsExactly(
+            "space test needs its operator: expire Txn cannot move 1 of its rows on partition 0;"
+                + " see 'blackboard explain'");
+    for (SimNode node : script.cluster.nodes()) {
+      assertThat(node.status().orElseThrow().memory().ofSpaces()).isEmpty();
+      assertThat(node.status().orElseThrow().ownProblems()).isEmpty();
+    }
+    Stats stats = script.await(script.space.stats(0));
+    assertThat(stats.waitsFor()).endsWith("'blackboard explain Txn --key -1'");
+    assertThat(stats.rules().getLast())
+        .isEqualTo(new Stats.RuleStats("expire Txn", 100, 0, 1, 0, List.of("Retired")));
+    assertThat(script.await(script.space.explain(Match.of(Txn.class), 1)).getFirst().reasons())
+        .singleElement()
+        .asString()
+        .contains("must have the row's key");
 
     script.await(script.space.write(txns(FAULTY, 0, now(script).plusSeconds(100), 0)));
     script.runFor(10 * SECONDS);
     assertThat(problems(script)).isEmpty();
+  }
+
+  @Test
+  void theEndOfALargeTableExpiresThoughDeploysComeFasterThanAWalk() {
+    Script script = new Script(3, 1, new History(Pace.FREE, 1000, false));
+    script.await(script.clients.pause(script.spec, "expire Txn", true));
+    for (int from = 0; from < 120_000; from += 10_000) {
+      script.await(script.space.write(txns(from, from + 10_000, now(script), 0)));
+    }
+    var type = script.space.type("Txn");
+    Comparator<Txn> inTable = Comparator.comparingLong(it -> type.keyOf(it).high());
+    List<Txn> last =
+        txns(0, 120_000, now(script).minusSeconds(2000), 0).stream()
+            .sorted(inTable.reversed())
+            .limit(20_000)
+            .toList();
+    script.await(script.space.write(last));
+
+    for (int i = 0; i < 12; i++) {
+      int revision = script.await(script.clients.pause(script.spec, "expire Txn", false)).revision();
+      while (script.await(script.space.stats(0)).revision() < revision) script.runFor(MILLIS);
+      script.await(script.clients.pause(script.spec, "expire Txn", true));
+    }
+    assertThat(script.await(script.space.count(Match.of(Txn.class)))).isBetween(100_000L, 119_999L);
   }
 
   @Test

@@ -22,7 +22,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Says what a node has no room for, in its status and, as it begins and ends, in its log. */
+/**
+ * Says what a node has no room for, and which of its spaces need their operator: in its status and,
+ * as it begins and ends, in its log.
+ */
 final class Overload {
   /** More than any node has, and no sum of such overflows. */
   private static final long MOST_GROWTH_BYTES = 1L << 44;
@@ -33,6 +36,7 @@ final class Overload {
   private final Predicate<Group> isOutgrown;
   private final TreeMap<Group, Replica> replicas = new TreeMap<>();
   private Map<String, String> logged = Map.of();
+  private Map<String, String> loggedNeeds = Map.of();
 
   Overload(NodeParts parts, Predicate<Group> isOutgrown) {
     this.isOutgrown = isOutgrown;
@@ -103,7 +107,7 @@ final class Overload {
   }
 
   List<String> problems() {
-    return List.copyOf(bySubject().values());
+    return Stream.concat(bySubject().values().stream(), needs().values().stream()).toList();
   }
 
   NodeStatus.Memory memory() {
@@ -118,8 +122,11 @@ final class Overload {
   }
 
   void beat() {
-    Map<String, String> now = bySubject();
-    Set<String> before = logged.keySet();
+    logged = log(logged.keySet(), bySubject(), " is no longer short of room");
+    loggedNeeds = log(loggedNeeds.keySet(), needs(), " no longer needs its operator");
+  }
+
+  private Map<String, String> log(Set<String> before, Map<String, String> now, String end) {
     now.forEach((subject, problem) -> {
       if (!before.contains(subject)) {
         parts.events().log(problem);
@@ -127,8 +134,21 @@ final class Overload {
     });
     before.stream()
         .filter(subject -> !now.containsKey(subject))
-        .forEach(subject -> parts.events().log(subject + " is no longer short of room"));
-    logged = now;
+        .forEach(subject -> parts.events().log(subject + end));
+    return now;
+  }
+
+  private Map<String, String> needs() {
+    var needs = new LinkedHashMap<String, String>();
+    for (Replica replica : replicas.values()) {
+      String name = replica.space.name();
+      replica
+          .partition
+          .load()
+          .needForOperator()
+          .ifPresent(why -> needs.putIfAbsent("space " + name, NodeStatus.needOf(name, why)));
+    }
+    return needs;
   }
 
   private Map<String, String> bySubject() {

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import blackboard.program.RuleDef;
 import blackboard.core.engine.execution.Emissions;
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.execution.Runner;
@@ -79,7 +80,7 @@ public final class Engine {
   private final TaskMemory memory;
   private final UntriedTasks overflow;
   private final TaskTurns turns;
-  private final ExpiredRows expiredRows;
+  private final List<ExpiredRows> expiries;
 
   private boolean mayStartTasks;
   private long timerMillis;
@@ -134,7 +135,12 @@ public final class Engine {
     turns =
         new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;
-    expiredRows = new ExpiredRows(context, plan, pausedRules, room, locks, matcher);
+    expiries =
+        schema.rowExpiries().stream()
+            .map(it ->
+                new ExpiredRows(
+                    it, pausedRules.contains(it.name()), context, plan, room, locks, matcher, tally))
+            .toList();
   }
 
   public Schema schema() {
@@ -163,6 +169,7 @@ public final class Engine {
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
     tally.beginBatch(context.clockMillis);
     matcher.owed.beginBatch();
+    expiries.forEach(ExpiredRows::beginBatch);
     this.timerMillis = timerMillis;
     openAgenda(stage);
     matcher.paused.open(timerMillis);
@@ -237,8 +244,21 @@ public final class Engine {
     standStill(matcher::mergeOwed);
   }
 
-  public ExpiredRows expiredRows() {
-    return expiredRows;
+  public List<ExpiredRows> expiries() {
+    return expiries;
+  }
+
+  public boolean isPaused(RuleDef rule) {
+    return !List.of(plan.role(rule.trigger()).rules()).contains(rule);
+  }
+
+  /** False only if all of a rule's triggers wait for an input or for their time. */
+  public boolean mayHaveTask(RuleDef rule) {
+    return agenda.readyCount(rule.index()) > 0
+        || throttle.heldCount() + rounds.taskCount() + overflow.count() > 0
+        || crowds.anyStirred()
+        || dozers.anyDue()
+        || matcher.isRebuilding();
   }
 
   public Handovers handovers() {
@@ -668,9 +688,10 @@ public final class Engine {
   }
 
   public List<Reply.RuleStats> ruleStats() {
-    return plan.schema.rules().stream()
-        .map(rule -> tally.of(rule, agenda.readyCount(rule.index()), blocked.count(rule.index())))
-        .toList();
+    Stream<Reply.RuleStats> ofRules =
+        plan.schema.rules().stream()
+            .map(it -> tally.of(it, agenda.readyCount(it.index()), blocked.count(it.index())));
+    return Stream.concat(ofRules, expiries.stream().map(ExpiredRows::stats)).toList();
   }
 
   public long firedInAll() {
@@ -683,6 +704,9 @@ public final class Engine {
 
   /** Why a stored tuple has not fired; {@code otherwise} is what holds up an enabled task. */
   public List<String> explain(Parcel tuple, String otherwise) {
+    for (ExpiredRows rows : expiries) {
+      if (rows.expiry.table().id() == tuple.type()) return List.of(rows.explain(tuple));
+    }
     return new Explainer(context, plan, agenda, blocked, matcher).explain(tuple, otherwise);
   }
 }

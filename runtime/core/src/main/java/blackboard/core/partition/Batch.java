@@ -37,7 +37,7 @@ final class Batch {
   /** The limits on time count from here. */
   private long startNanos;
 
-  private final long startBytes;
+  private long startBytes;
   private long stepsLeft;
   private long nowNanos;
   private int stride = 1;
@@ -63,6 +63,18 @@ final class Batch {
     return stepsLeft > 0
         && nowNanos - startNanos < nanos
         && store.putBytes() - startBytes < mostBytes;
+  }
+
+  /** Whether work that comes before the tasks may go on, and still leave them half. */
+  boolean hasRoomToShare() {
+    return hasRoom()
+        && stepsLeft > surroundings.limits().batchSteps() / 2
+        && store.putBytes() - startBytes < mostBytes / 2;
+  }
+
+  /** Counts bytes that will be stored only as the batch ends. */
+  void addUnstored(long bytes) {
+    startBytes -= bytes;
   }
 
   /** Accepts chunks and runs tasks. */

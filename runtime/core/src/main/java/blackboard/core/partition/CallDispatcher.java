@@ -52,7 +52,7 @@ final class CallDispatcher {
       case Request.ListDoubts list ->
           outgoing.answerIfLeading(caller, report.inspection().doubts(list));
       case Request.GetStats() ->
-          outgoing.answer(caller, report.inspection().stats(parts.term, busyNanos.getAsLong()));
+          outgoing.answer(caller, report.stats(busyNanos.getAsLong()));
       case Request.AskRoom(long triggers) -> {
         // It is only advice, so it need not wait for a commit.
         parts.intake.advanceTo(parts.context.clockMillis);

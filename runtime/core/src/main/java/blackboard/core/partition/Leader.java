@@ -413,7 +413,7 @@ final class Leader {
     // take in chunks from beyond the next cut.
     if (!entryIsOpen
         || !(outgoing.hasAnswers() || tracker.heard().first().cut() > ledger.phase().cut())) {
-      parts.admission.admit(engine, calls, receivers, batch);
+      parts.admission.admit(engine, calls, receivers, parts.sweep(), batch);
       runTasks(engine, entered, batch);
     }
     engine.endBatch();
@@ -431,7 +431,7 @@ final class Leader {
           engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
     }
     if (!engine.owesMerges()) {
-      parts.sweep().ifPresent(ExpirySweep::work);
+      parts.sweep().ifPresent(sweep -> sweep.work(batch));
     }
     callsHadTurn = engine.owesMerges();
   }
@@ -665,5 +665,9 @@ final class Leader {
 
   Optional<String> stall() {
     return report.stall();
+  }
+
+  Optional<String> needForOperator() {
+    return report.needForOperator();
   }
 }

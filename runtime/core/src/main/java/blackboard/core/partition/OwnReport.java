@@ -1,5 +1,7 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.ExpiredRows;
+import java.util.function.Function;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
@@ -100,18 +102,44 @@ final class OwnReport {
         .map(inspection -> inspection.stats(parts.term, busyNanos, List.of()));
   }
 
-  /** Why the space needs its operator, or which rule can make no progress for lack of room. */
+  /** What can make no progress for lack of room. */
   Optional<String> stall() {
     if (parts.regrouper.isUnderWay()) {
       return parts.regrouper.stall();
     }
+    return Optional.ofNullable(parts.lastEngine())
+        .filter(Engine::isStalled)
+        .map(this::shortage)
+        .or(parts.indexBuilder::stall);
+  }
+
+  /** What no room would mend. */
+  Optional<String> needForOperator() {
+    if (parts.regrouper.isUnderWay()) {
+      return Optional.empty();
+    }
     return parts
         .revisions
         .objection()
-        .or(() ->
-            Optional.ofNullable(parts.lastEngine()).filter(Engine::isStalled).map(this::shortage))
-        .or(parts.indexBuilder::stall)
-        .or(() -> parts.sweep().flatMap(ExpirySweep::stall));
+        .or(() -> ofExpiries(ExpiredRows::problem).map(it -> it + "; see 'blackboard explain'"));
+  }
+
+  private Optional<String> ofExpiries(Function<ExpiredRows, Optional<String>> problem) {
+    Engine engine = parts.currentEngine();
+    return engine == null || engine.expiries().isEmpty()
+        ? Optional.empty()
+        : engine.expiries().stream().flatMap(it -> problem.apply(it).stream()).findFirst();
+  }
+
+  /** The statistics also tell of rows that cannot expire, which keep no task from running. */
+  Reply stats(long busyNanos) {
+    LeaderInspection own = inspection();
+    String waitsFor =
+        own.waitsFor().isEmpty()
+            ? ofExpiries(ExpiredRows::problemWithKey).orElse("")
+            : own.waitsFor();
+    return new LeaderInspection(context, own.engine(), own.phase(), waitsFor, own.code())
+        .stats(parts.term, busyNanos);
   }
 
   /** What keeps this partition from being quiet, or nothing. */

@@ -82,6 +82,7 @@ public final class Partition implements Machine {
       long inDoubt,
       long sizeBytes,
       Optional<String> stall,
+      Optional<String> needForOperator,
       Optional<RunWait> runWait) {}
 
   /**
@@ -135,7 +136,7 @@ public final class Partition implements Machine {
   private long rankedPutBytes = -1;
   private long trimNanos;
   private boolean mayTrimLater;
-  private volatile Load load = new Load(0, 0, 0, 0, 0, Optional.empty(), Optional.empty());
+  private volatile Load load = new Load(0, 0, 0, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
 
   /** Only the parts of {@code spec} that no revision changes are used. */
   public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
@@ -423,6 +424,7 @@ public final class Partition implements Machine {
                 0,
                 footprint.sizeBytes(),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty())
             : new Load(
                 earlierBusyNanos + leader.busyNanos(),
@@ -431,6 +433,7 @@ public final class Partition implements Machine {
                 new DoubtList(term.log.newest()).count(),
                 footprint.sizeBytes(),
                 leader.stall(),
+                leader.needForOperator(),
                 leader.runWait(now));
     if (leader != null) {
       lastFigures.renewIfDue(leader, load, now);

@@ -512,6 +512,19 @@ public final class Store {
     return first[0];
   }
 
+  /** A row that lies roughly a part of the way through a tree, from 0 to below 1. */
+  public @Nullable Row rowNear(int tree, double part) {
+    Page page = root(tree);
+    double left = part;
+    while (page instanceof Branch branch) {
+      page = branch.children[(int) (left * branch.count)];
+      left = left * branch.count % 1;
+    }
+    return page instanceof Leaf leaf && leaf.count > 0
+        ? leaf.toRow((int) (left * leaf.count), cursor)
+        : null;
+  }
+
   public boolean isEmpty(int tree) {
     return root(tree) == null;
   }

@@ -167,12 +167,13 @@ public sealed interface Edit {
     }
   }
 
-  /** The rows of a table that had expired by some time. Its leader finds them, and no client. */
+  /**
+   * The rows of a table that had expired by some time. Its leader finds them, and makes the change
+   * itself, a row in each step.
+   */
   @Since(7)
   record Expire(int type, List<Position> rows, long epochMillis) implements Edit {
     @Override
-    public void make(Context context, Engine engine) {
-      engine.expiredRows().expire(type, rows, epochMillis);
-    }
+    public void make(Context context, Engine engine) {}
   }
 }

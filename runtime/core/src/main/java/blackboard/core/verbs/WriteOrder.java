@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * runs behind the first, so there a write or a release also waits until the coordinator has named
  * its run.
  */
-final class WriteOrder {
+public final class WriteOrder {
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
@@ -43,8 +43,8 @@ final class WriteOrder {
     if (!isOrdered) {
       return false;
     }
-    if (call.question == Signal.NO_QUESTION && Inbox.filesByRun(context)) {
-      call.question = inquiry.ask();
+    if (call.question == Signal.NO_QUESTION) {
+      call.question = askForRun();
     }
     if (call.heldTooLong && !mayGo(call)) {
       throw new Refusal(
@@ -59,8 +59,22 @@ final class WriteOrder {
     return !outgoing.keepsAcknowledgements() && inquiry.isAnswered(call.question);
   }
 
+  /** A question after whose answer no write that is confirmed by now has a later {@link #run}. */
+  public long askForRun() {
+    return Inbox.filesByRun(context) ? inquiry.ask() : Signal.NO_QUESTION;
+  }
+
+  public boolean hasNamedRun(long question) {
+    return inquiry.isAnswered(question);
+  }
+
+  /** Returns when to send it again. */
+  public long sendQuestion() {
+    return inquiry.send();
+  }
+
   /** The run of a write that is saved now. */
-  long run() {
+  public long run() {
     return Math.max(inquiry.namedRun(), ledger.phase().nextRun());
   }
 

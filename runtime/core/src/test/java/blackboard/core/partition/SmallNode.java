@@ -33,6 +33,7 @@ final class SmallNode {
   private Partition partition;
   private long calls;
   private long written;
+  private long largestEntryBytes;
   private Runnable afterStep = () -> {};
 
   SmallNode(Program program, int partitions, boolean traced, String... pausedRules) {
@@ -78,6 +79,7 @@ final class SmallNode {
     restore.finish();
     alone = next;
     partition = started;
+    largestEntryBytes = 0;
     partition.lead(alone);
     settle();
   }
@@ -173,13 +175,30 @@ final class SmallNode {
     settle();
   }
 
+  /** Moves the clock from within a batch. */
+  void spend(long millis) {
+    alone.pass(millis);
+  }
+
+  long millis() {
+    return alone.epochMillis();
+  }
+
+  /** Since it last started. */
+  long largestEntryBytes() {
+    return largestEntryBytes;
+  }
+
   private void settle() {
     for (int steps = 0, idle = 0; idle < 3; steps++) {
       if (steps == MOST_STEPS) {
         throw new AssertionError("it does not come to rest");
       }
       idle = partition.step() == 0 || !alone.entries.isEmpty() ? 0 : idle + 1;
-      alone.entries.forEach(_ -> partition.committed());
+      for (byte[] entry : alone.entries) {
+        largestEntryBytes = Math.max(largestEntryBytes, entry.length);
+        partition.committed();
+      }
       alone.entries.clear();
       afterStep.run();
       if (account().heldBytes() > 8 * HEAP_BYTES) {

@@ -1,5 +1,6 @@
 package blackboard.node.data;
 
+import blackboard.program.RowExpiry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.Explanation;
@@ -75,8 +76,10 @@ public final class ExplainCommand extends SpaceCommand {
         .filter(partition -> !partition.waitsFor().isEmpty())
         .limit(limit)
         .forEach(partition -> say("  " + partition.waitsFor()));
+    List<RowExpiry> expiries = space.async().schema().rowExpiries();
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
-      if (rule.blocked() > 0) {
+      // The partitions have told of the rows that an expiry cannot move.
+      if (rule.blocked() > 0 && expiries.stream().noneMatch(it -> it.name().equals(rule.name()))) {
         say(
             "Triggers of '%s' that wait for an input or a condition: %d"
                 .formatted(rule.name(), rule.blocked()));

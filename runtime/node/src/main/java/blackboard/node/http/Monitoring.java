@@ -103,9 +103,8 @@ final class Monitoring {
     return ownStatus()
         .thenCompose(status -> {
           // A full space is full on all its nodes, and must not take the others out of service.
-          List<String> ofSpaces = status.memory().ofSpaces();
           requireReady(
-              status.problems().stream().filter(each -> !ofSpaces.contains(each)).toList(),
+              status.ownProblems(),
               status.replicas().stream()
                   .filter(replica -> !replica.sure() || !replica.ready() || replica.leader() == 0)
                   .count());

@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import java.util.regex.Pattern;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
 import blackboard.wire.memory.Account;
@@ -24,6 +25,20 @@ public record NodeStatus(
     Memory memory,
     Fitness fitness,
     @Since(7) List<Unloaded> unloaded) {
+  private static final Pattern NEED = Pattern.compile("space \\S+ needs its operator: ");
+
+  /** The problem of a space that neither room nor another node would mend. */
+  public static String needOf(String space, String why) {
+    return "space %s needs its operator: %s".formatted(space, why);
+  }
+
+  /** Without those of single spaces, which any other node would have too. */
+  public List<String> ownProblems() {
+    return problems.stream()
+        .filter(it -> !memory.ofSpaces().contains(it) && !NEED.matcher(it).lookingAt())
+        .toList();
+  }
+
   /** The newest revision of a space, whose program this node has failed to load. */
   public record Unloaded(int space, int revision) {}
 
@@ -51,7 +66,7 @@ public record NodeStatus(
    * The node's account of its memory.
    *
    * @param refusals how often readers were refused memory
-   * @param ofSpaces those of the node's problems that hold up one space and no other
+   * @param ofSpaces those of the node's problems that are one space's lack of room
    */
   public record Memory(long limitBytes, List<Held> held, long refusals, List<String> ofSpaces) {
     public static final Memory UNKNOWN = new Memory(0, List.of(), 0, List.of());

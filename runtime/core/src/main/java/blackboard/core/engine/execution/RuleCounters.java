@@ -1,5 +1,6 @@
 package blackboard.core.engine.execution;
 
+import blackboard.program.RowExpiry;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.UserCode;
@@ -39,6 +40,7 @@ public final class RuleCounters {
 
   private record Sample(TupleType type, Object key) {}
 
+  /** An expiry's rows are no tasks, so it is saved with its count in the second place. */
   private record Counts(long fired, long retriedInVain) {}
 
   /** By name, which a rule keeps through upgrades. */
@@ -69,7 +71,6 @@ public final class RuleCounters {
     byte[] bytes = store.get(Trees.META, Trees.META_TASKS, 0, 0);
     if (bytes != null) {
       saved.putAll(SAVED.decode(bytes).rules());
-      firedInAll = saved.values().stream().mapToLong(Counts::fired).sum();
     }
     firedInAll = saved.values().stream().mapToLong(Counts::fired).sum();
     for (RuleDef rule : schema.rules()) {
@@ -107,6 +108,17 @@ public final class RuleCounters {
     hasFired = true;
     fired[rule.index()]++;
     firedInAll++;
+  }
+
+  public void expired(RowExpiry expiry) {
+    hasFired = true;
+    saved.put(expiry.name(), new Counts(0, of(expiry) + 1));
+  }
+
+  /** How many rows it has deleted or moved. */
+  public long of(RowExpiry expiry) {
+    Counts counts = saved.get(expiry.name());
+    return counts == null ? 0 : counts.retriedInVain();
   }
 
   void blocked(Task task) {

@@ -1,0 +1,130 @@
+package blackboard.core.partition;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.verbs.Edit;
+import blackboard.program.RowExpiry;
+import blackboard.program.RuleDef;
+import blackboard.program.TupleType;
+import blackboard.wire.space.Position;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Without runs, a due row waits as a write does for the older triggers at its key, since one may
+ * renew it. It also waits for those that a write passes: of merged bags, and of rules that have a
+ * priority or are paused.
+ */
+final class ExpiryBehindTriggers implements ExpiryQueue {
+  /** Triggers may wait for a lost partition. The walk then goes on, and leaves contested rows. */
+  private static final long PATIENCE_MILLIS = 1000;
+
+  private final Context context;
+  private final Engine engine;
+  private final ExpirySteps steps;
+  private final List<RuleDef> unordered;
+  private final List<RuleDef> paused;
+  private final ArrayDeque<Edit.Expire> inTurn = new ArrayDeque<>();
+  private int waitingRows;
+  private long lastMoveMillis;
+
+  ExpiryBehindTriggers(Context context, Engine engine, RowExpiry expiry, ExpirySteps steps) {
+    this.context = context;
+    this.engine = engine;
+    this.steps = steps;
+    // Or each of a key's rows would wait for the tuple that the last one has become.
+    TupleType bag = expiry.move().map(RowExpiry.Move::bag).orElse(null);
+    List<RuleDef> rules =
+        engine.schema().rules().stream()
+            .filter(it -> !it.trigger().equals(bag) && it.trigger().placedWith(expiry.table()))
+            .filter(it -> it.inputs().stream().anyMatch(input -> input.type().equals(expiry.table())))
+            .toList();
+    paused = rules.stream().filter(engine::isPaused).toList();
+    unordered = rules.stream().filter(it -> !it.keepsOrder() && !engine.isPaused(it)).toList();
+  }
+
+  @Override
+  public boolean mayTakeMore() {
+    return inTurn.isEmpty() && (!isCrowded() || context.clockMillis >= patienceEndMillis());
+  }
+
+  private boolean isCrowded() {
+    return waitingRows >= TableWalk.MOST_ROWS_AT_ONCE;
+  }
+
+  private long patienceEndMillis() {
+    return lastMoveMillis + PATIENCE_MILLIS;
+  }
+
+  @Override
+  public void add(Edit.Expire due) {
+    Map<Spot, List<Position>> byKey =
+        due.rows().stream()
+            .collect(
+                groupingBy(
+                    at -> new Spot(due.type(), at.key().high(), at.key().low()),
+                    LinkedHashMap::new,
+                    toList()));
+    engine.storeArrivals();
+    Set<Spot> contested = Set.copyOf(engine.contested(byKey.keySet().stream()));
+    boolean mayWait = !isCrowded();
+    var free = new ArrayList<Position>();
+    byKey.forEach((spot, rows) -> {
+      if (paused.stream().anyMatch(rule -> hasTrigger(rule, spot))) return;
+      if (!contested.contains(spot) && !hasUnorderedTask(spot)) {
+        free.addAll(rows);
+      } else if (mayWait) {
+        waitingRows += rows.size();
+        lastMoveMillis = context.clockMillis;
+        await(spot, new Edit.Expire(due.type(), rows, due.epochMillis()));
+      }
+    });
+    if (!free.isEmpty()) inTurn.add(new Edit.Expire(due.type(), free, due.epochMillis()));
+  }
+
+  private void await(Spot spot, Edit.Expire due) {
+    engine.afterTriggers(
+        List.of(spot),
+        () -> {
+          if (hasUnorderedTask(spot)) {
+            await(spot, due);
+          } else {
+            waitingRows -= due.rows().size();
+            lastMoveMillis = context.clockMillis;
+            inTurn.add(due);
+          }
+        });
+  }
+
+  private boolean hasUnorderedTask(Spot spot) {
+    return unordered.stream().anyMatch(rule -> hasTrigger(rule, spot) && engine.mayHaveTask(rule));
+  }
+
+  private boolean hasTrigger(RuleDef rule, Spot spot) {
+    int tree = Trees.tuples(rule.trigger().id());
+    return context.store.firstAt(tree, spot.high(), spot.low(), Long.MIN_VALUE) != null;
+  }
+
+  @Override
+  public void work(Batch batch) {
+    while (!inTurn.isEmpty() && steps.mayGoOn()) {
+      steps.expire(inTurn.remove(), batch).ifPresent(inTurn::addFirst);
+      if (!batch.hasRoomToShare() || engine.owesMerges()) return;
+    }
+  }
+
+  @Override
+  public long dueMillis() {
+    if (!inTurn.isEmpty()) return steps.dueMillis();
+    return mayTakeMore() ? Long.MAX_VALUE : patienceEndMillis();
+  }
+}
