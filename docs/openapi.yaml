@@ -469,7 +469,7 @@ components:
     source: { name: source, in: query, schema: { type: string, examples: [Bank.java] } }
     revision: { name: revision, in: query, schema: { type: integer, minimum: 1 } }
     keep_fields: { name: keep_fields, in: query, description: Go ahead even if rules that lack a field could copy or swap its records. Each row keeps its own value., schema: { type: boolean } }
-    expire_rows: { name: expire_rows, in: query, description: Go ahead even if a new or shorter expiry removes stored rows at once., schema: { type: boolean } }
+    expire_rows: { name: expire_rows, in: query, description: Go ahead even if a new expiry or deadline hits stored tuples at once or misses rows without a time., schema: { type: boolean } }
     hide_tuples: { name: hide_tuples, in: query, description: Go back even if that hides the tuples of types that the earlier program lacks., schema: { type: boolean } }
   responses:
     Error:

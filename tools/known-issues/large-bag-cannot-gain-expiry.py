@@ -18,7 +18,8 @@ def test(folder: str) -> bool:
             if status != 200:
                 print(first, "tuples, then", status, reply)
                 break
-        code, said = c.deploy_cli("s", PROGRAM % ".expireAfter(Duration.ofSeconds(1))")
+        expiring = PROGRAM % ".expireAfter(Duration.ofSeconds(1))"
+        code, said = c.deploy_cli("s", expiring, "--expire-rows")
         print(said)
         if code:
             assert "tasks for the stored tuples" in said

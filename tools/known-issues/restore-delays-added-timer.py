@@ -21,7 +21,7 @@ def test(folder: str) -> bool:
         space = "s" if CONTROL else "copy"
         assert c.read(space, "Memo")
         expiry = f".expireAfter(Duration.ofSeconds({AGE_SECONDS}))"
-        assert c.deploy(space, PROGRAM % expiry)[0] == 200
+        assert c.deploy_cli(space, PROGRAM % expiry, "--expire-rows")[0] == 0
         began = time.monotonic()
         c.until("the expiry", lambda: not c.read(space, "Memo"))
         late = time.monotonic() - began

@@ -14,7 +14,10 @@ public enum RollbackOption {
    */
   KEEP_FIELDS,
 
-  /** An expiry that the present program lacks, or a shorter one, removes stored rows at once. */
+  /**
+   * A new or shorter expiry removes stored rows and tuples at once, and leaves the rows that have no
+   * time. A new rule with {@code at} fires at once on the tuples that lack its field.
+   */
   EXPIRE_ROWS;
 
   @Internal

@@ -1,5 +1,8 @@
 package blackboard.program;
 
+import java.util.function.BiPredicate;
+import java.util.Optional;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,7 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
   /** The ids of the types whose stored tuples the next program must be tried on. */
   public List<Integer> doubtedTypes() {
     return next.types().stream()
-        .filter(type -> type.id() < stored.types().size())
+        .filter(this::isStored)
         .filter(type ->
             !surelyStaysInPlace(type)
                 || lacksConstants(type)
@@ -38,13 +41,62 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
 
   /** The next program's expiries that may remove stored rows which the present one keeps. */
   public List<RowExpiry> harsherExpiries() {
+    return expiriesUnless(RowExpiry::isNoHarsherThan);
+  }
+
+  /** Those that go by another field than the present one, which stored rows may not have set. */
+  public List<RowExpiry> expiriesByNewFields() {
+    return expiriesUnless(RowExpiry::hasFieldOf);
+  }
+
+  private List<RowExpiry> expiriesUnless(BiPredicate<RowExpiry, RowExpiry> isLike) {
     List<RowExpiry> before = present == null ? List.of() : present.rowExpiries();
     return next.rowExpiries().stream()
-        .filter(it -> it.table().id() < stored.types().size())
+        .filter(it -> isStored(it.table()))
         .filter(it ->
             before.stream()
-                .noneMatch(old -> old.table().id() == it.table().id() && it.isNoHarsherThan(old)))
+                .noneMatch(old -> old.table().id() == it.table().id() && isLike.test(it, old)))
         .toList();
+  }
+
+  public List<TupleType> bagsThatExpireSooner() {
+    return next.types().stream().filter(it -> isStored(it) && expiresSooner(it)).toList();
+  }
+
+  private boolean expiresSooner(TupleType bag) {
+    Optional<Duration> before =
+        Optional.ofNullable(presentType(bag.id())).flatMap(TupleType::expiryAge);
+    return bag.expiryAge()
+        .filter(age -> before.isEmpty() || age.compareTo(before.get()) < 0)
+        .isPresent();
+  }
+
+  /** The rules with {@code at} that are new or see new fields, if their triggers ever gained any. */
+  public List<RuleDef> deadlinesThatMayBeUnset() {
+    return next.rules().stream()
+        .filter(rule -> rule.epochMillis() != null && isStored(rule.trigger()))
+        .filter(rule -> hasEverGrown(rule.trigger()) && !isKnownDeadline(rule))
+        .toList();
+  }
+
+  private boolean hasEverGrown(TupleType type) {
+    Layout.Type its = next.layout().types().get(type.id());
+    return its.required() < its.fields().size() || its.storedFields().hasExtensions();
+  }
+
+  private boolean isKnownDeadline(RuleDef rule) {
+    return present != null
+        && present.rules().stream()
+            .anyMatch(old ->
+                old.name().equals(rule.name())
+                    && old.epochMillis() != null
+                    && old.trigger().id() == rule.trigger().id()
+                    && Layout.fieldsOf(old.trigger().recordClass())
+                        .equals(Layout.fieldsOf(rule.trigger().recordClass())));
+  }
+
+  private boolean isStored(TupleType type) {
+    return type.id() < stored.types().size();
   }
 
   private boolean surelyStaysInPlace(TupleType type) {

@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.util.Optional;
 import blackboard.api.Out;
 import blackboard.program.gates.Gates;
 import java.util.Arrays;
@@ -57,6 +58,18 @@ public record RuleDef(
 
   public boolean isTimed() {
     return waitMillis != null || epochMillis != null;
+  }
+
+  /** The instant that an encoded trigger waits for, unless the rule leaves it alone or fails. */
+  public Optional<Long> instantFor(byte[] encoded) {
+    return trigger
+        .tryOn(
+            encoded,
+            tuple ->
+                Optional.ofNullable(epochMillis)
+                    .filter(_ -> guard == null || guard.test(tuple))
+                    .map(it -> it.applyAsLong(tuple)))
+        .flatMap(it -> it);
   }
 
   /** Whether nothing in a trigger, or in other tuples, can keep its task from firing. */

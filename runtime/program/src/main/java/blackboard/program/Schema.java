@@ -215,6 +215,11 @@ public final class Schema {
     return rules;
   }
 
+  /** Whether time alone can change a finished space. */
+  public boolean changesWithTime() {
+    return !rowExpiries.isEmpty() || rules.stream().anyMatch(RuleDef::isTimed);
+  }
+
   public List<RowExpiry> rowExpiries() {
     return rowExpiries;
   }

@@ -112,7 +112,7 @@ final class SimClients {
 
   /** As the command does it, which may hold the space while it judges the stored tuples' keys. */
   CompletableFuture<SpaceSpec> upgradeJudged(int space, Program program) {
-    return upgradeJudged(space, program, Deployment.DEFAULT.keepingFields());
+    return upgradeJudged(space, program, Deployment.DEFAULT.keepingFields().expiringRows());
   }
 
   CompletableFuture<SpaceSpec> upgradeJudged(int space, Program program, Deployment options) {

@@ -389,7 +389,8 @@ class FullSpaceTest {
   private static CompletableFuture<SpaceSpec> startDeploy(
       Script script, SpaceSpec from, Program program) {
     Schema next = Schema.of(program, Layout.decode(from.layout()));
-    return Deployer.to(script.clients.operator(), from, script.cluster.jarOf(program), next);
+    var terms = Deployer.Terms.ofDeploy(false, true);
+    return Deployer.to(script.clients.operator(), from, script.cluster.jarOf(program), next, terms);
   }
 
   private static void drop(Script script) {

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a space another program, unless that would look for a stored tuple at another key or row,
- * or would hide one, or could misplace its newer fields, against the caller's {@link Terms}.
+ * or would hide one, could misplace its newer fields, or has a {@link Surprise} for it, against the caller's {@link Terms}.
  *
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
@@ -62,7 +62,7 @@ public final class Deployer {
    * @param mayHideTuples whether the program may leave out a type that has tuples
    * @param keepsFields whether each place keeps its newer fields where the program can {@linkplain
    *     Mixing mix} records
-   * @param mayExpireRows whether a new expiry may remove stored rows at once
+   * @param mayExpireRows whether a new expiry or deadline may have its {@link Surprise}s
    * @param isGivenUp once it says so, the program stays as it is, and only a hold is still ended
    */
   public record Terms(
@@ -86,7 +86,12 @@ public final class Deployer {
     }
   }
 
-  private static final long NO_VERSION = -1;
+  /** A version to judge, if there is one, and whether it has all that was confirmed before. */
+  private record Recent(long version, boolean isFresh) {}
+
+  private static final long NO_VERSION = ExpiryCheck.NO_VERSION;
+
+  private static final long FRESH_RUN_MILLIS = 3000;
 
   /** A partition serves nobody while it regroups its bags. */
   private static final long MAX_REGROUPED_BYTES = 32 << 20;
@@ -112,6 +117,7 @@ public final class Deployer {
 
   private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
   private final MergeRoom mergeRoom = new MergeRoom();
+  private final ExpiryCheck expiries;
 
   /** The newest revision that this attempt has seen or made. */
   private volatile int revision;
@@ -136,6 +142,7 @@ public final class Deployer {
     this.next = next;
     this.present = present;
     change = new ProgramChange(Layout.decode(old.layout()), present, next);
+    expiries = new ExpiryCheck(client, terms.mayExpireRows ? List.of() : Surprise.of(change));
     List<Integer> mustBeEmpty = terms.mayHideTuples ? List.of() : change.hiddenTypes();
     atRisk = terms.keepsFields ? List.of() : Mixing.typesAtRisk(next);
     doubted =
@@ -201,7 +208,6 @@ public final class Deployer {
             deployer
                 .dataVersion()
                 .thenCompose(deployer::compareWithPresent)
-                .thenCompose(_ -> deployer.checkExpiries())
                 .thenCompose(_ -> deployer.attempt(MOST_ATTEMPTS)));
   }
 
@@ -234,17 +240,6 @@ public final class Deployer {
             present == null
                 ? completedFuture(true)
                 : new ProgramRoom(client, old, present, next).check().thenApply(_ -> true));
-  }
-
-  private CompletableFuture<?> checkExpiries() {
-    if (terms.mayExpireRows || change.harsherExpiries().isEmpty()) return completedFuture(true);
-    var check = new ExpiryCheck(change, client.network.epochMillis());
-    return client.onLoop(() -> {
-      OpenSpace open = client.open(old);
-      return recentVersion(open)
-          .thenCompose(
-              version -> version == NO_VERSION ? completedFuture(true) : check.on(open, version));
-    });
   }
 
   private CompletableFuture<List<Long>> taskGrowths() {
@@ -283,7 +278,7 @@ public final class Deployer {
   }
 
   private CompletableFuture<SpaceSpec> run() {
-    if (doubted.isEmpty() && !change.gainsTiers()) {
+    if (doubted.isEmpty() && !change.gainsTiers() && !expiries.isNeeded()) {
       return nameOf(jar).equals(old.program())
           ? commit(old)
           : tryOnNodes().thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
@@ -320,6 +315,9 @@ public final class Deployer {
                     NO_VERSION,
                     doubted,
                     this::judge)))
+        .thenCompose(_ ->
+            client.onLoop(() ->
+                expiries.onHeld(client.open(old), Request.ExportHeld.WITHOUT_PROGRAM, NO_VERSION)))
         .thenCompose(_ -> NodeTrials.loadFailures(client, old))
         .thenCompose(failed -> failed.contains(false) ? judgeAll() : commit(old));
   }
@@ -361,30 +359,42 @@ public final class Deployer {
             client.onLoop(() -> {
               OpenSpace open = client.open(old);
               return recentVersion(open)
-                  .thenCompose(version ->
-                      version == NO_VERSION || doubted.isEmpty()
+                  .thenCompose(recent ->
+                      recent.version == NO_VERSION
+                              || (doubted.isEmpty() && !expiries.needsSnapshot())
                           ? judgeHeld(open, NO_VERSION)
-                          : judgeFrom(open, version));
+                          : judgeFrom(open, recent));
             }));
   }
 
   /** In runs a fresh one may never come, as when a faulty rule has been paused. */
-  private CompletableFuture<Long> recentVersion(OpenSpace open) {
+  private CompletableFuture<Recent> recentVersion(OpenSpace open) {
     long millis = client.settings.timeoutMillis();
-    return (next.inRuns()
-            ? open.partitions.ask(
-                0, new Request.LatestVersion(0, 0), Reply.Version.class, 0, millis)
-            : open.reads.fresh(millis))
-        .thenApply(Reply.Version::version);
+    if (!next.inRuns()) return freshVersion(open, millis);
+    Supplier<CompletableFuture<Recent>> latest =
+        () ->
+            open.partitions
+                .ask(0, new Request.LatestVersion(0, 0), Reply.Version.class, 0, millis)
+                .thenApply(it -> new Recent(it.version(), false));
+    return expiries.needsSnapshot()
+        ? freshVersion(open, Math.min(millis, FRESH_RUN_MILLIS))
+            .exceptionallyCompose(_ -> client.onLoop(latest))
+        : latest.get();
+  }
+
+  private static CompletableFuture<Recent> freshVersion(OpenSpace open, long millis) {
+    return open.reads.fresh(millis).thenApply(it -> new Recent(it.version(), true));
   }
 
   /** Without the snapshot, all the tuples are judged while the space is held. */
-  private CompletableFuture<SpaceSpec> judgeFrom(OpenSpace open, long version) {
+  private CompletableFuture<SpaceSpec> judgeFrom(OpenSpace open, Recent recent) {
+    long version = recent.version;
     return Export.pinning(
             open,
             version,
             () ->
                 Export.ofSnapshot(open, version, doubted(false), this::judge)
+                    .thenCompose(_ -> expiries.onSnapshot(open, version, recent.isFresh))
                     .thenCompose(_ -> judgeHeld(open, version)))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.EXPIRED)
@@ -413,6 +423,7 @@ public final class Deployer {
     return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
         .thenCompose(
             _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
+        .thenCompose(_ -> expiries.onHeld(open, held.revision(), since))
         .thenCompose(_ -> mergeRoom.reserve(client, held, this::taskGrowths))
         // Only the control group can end a sealed hold, so that must be there just before.
         .thenCompose(_ -> client.currentMap())

@@ -1,78 +1,135 @@
 package blackboard.client.deploy;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.backup.Export;
+import blackboard.client.context.ClientContext;
 import blackboard.client.context.OpenSpace;
-import blackboard.program.ProgramChange;
-import blackboard.program.RowExpiry;
+import blackboard.client.transport.Futures;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.Content;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.function.BiFunction;
 
-/** Refuses a program whose new expiry would remove stored rows at once, as a mistyped age does. */
+/**
+ * Refuses a program with a {@link Surprise} for stored tuples, such as a mistyped age. Only the
+ * held space can clear it, since a snapshot lacks the inbox and the open run. The snapshot keeps
+ * that hold short.
+ */
 final class ExpiryCheck {
+  static final long NO_VERSION = -1;
+
+  private static final long CLOCK_PATIENCE_MILLIS = 2000;
   private static final String WAY_ON =
       "If that is right, go ahead with --expire-rows (expire_rows=true over HTTP, EXPIRE_ROWS or"
           + " expiringRows in Java)";
 
-  private final List<RowExpiry> harsher;
-  private final long epochMillis;
-  private final Map<Integer, Long> counts = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> dueCounts = new ConcurrentHashMap<>();
+  /** Reads some types. */
+  private interface Source
+      extends BiFunction<List<Integer>, Export.Reader<Content>, CompletableFuture<?>> {}
 
-  ExpiryCheck(ProgramChange change, long epochMillis) {
-    this.epochMillis = epochMillis;
-    harsher = change.harsherExpiries();
-    if (change.present() == null) {
-      throw new Refused(
-          Reason.INVALID,
-          "the present program does not load, so the rows that this one would expire cannot be counted. "
-              + WAY_ON);
-    }
+  private final ClientContext client;
+  private final List<Surprise> all;
+
+  /** Ages grow in tuples that do not change, so these are always judged whole. */
+  private final List<Surprise> byAge;
+
+  private final List<Surprise> byFields;
+  private volatile boolean isSnapshotClear;
+
+  ExpiryCheck(ClientContext client, List<Surprise> surprises) {
+    this.client = client;
+    all = surprises;
+    byAge = all.stream().filter(Surprise.OldTuples.class::isInstance).toList();
+    byFields = all.stream().filter(it -> !byAge.contains(it)).toList();
   }
 
-  CompletableFuture<Boolean> on(OpenSpace open, long version) {
-    List<Integer> tables = harsher.stream().map(it -> it.table().id()).toList();
-    return Export.pinning(
-            open, version, () -> Export.ofSnapshot(open, version, tables, (_, page) -> count(page)))
-        .thenApply(_ -> judge());
+  boolean isNeeded() {
+    return !all.isEmpty();
   }
 
-  private void count(List<Content> page) {
-    for (RowExpiry expiry : harsher) {
-      int table = expiry.table().id();
-      List<Content> rows =
-          page.stream()
-              .filter(it -> it.type() == table && !(it instanceof Content.WaitingRemoval))
-              .toList();
-      long due = rows.stream().filter(it -> expiry.isDue(it.bytes(), epochMillis)).count();
-      counts.merge(table, (long) rows.size(), Long::sum);
-      dueCounts.merge(table, due, Long::sum);
-    }
+  boolean needsSnapshot() {
+    return !byFields.isEmpty();
   }
 
-  private boolean judge() {
-    String effects =
-        harsher.stream()
-            .filter(it -> dueCounts.getOrDefault(it.table().id(), 0L) > 0)
-            .map(this::effectOf)
-            .collect(Collectors.joining(", and "));
+  /** A fresh snapshot that has the whole count spares the space the hold. */
+  CompletableFuture<?> onSnapshot(OpenSpace open, long version, boolean isFresh) {
+    return count(byFields, (types, reader) -> Export.ofSnapshot(open, version, types, reader))
+        .thenAccept(effects -> {
+          isSnapshotClear = effects.isEmpty();
+          if (isFresh && byAge.isEmpty()) refuseAny(effects);
+        });
+  }
+
+  /** If the changes since the snapshot give cause, all is read again for the count. */
+  CompletableFuture<?> onHeld(OpenSpace open, int revision, long since) {
+    CompletableFuture<Boolean> areFieldsClear =
+        isSnapshotClear && since != NO_VERSION
+            ? count(byFields, held(open, revision, since)).thenApply(String::isEmpty)
+            : completedFuture(false);
+    return areFieldsClear
+        .thenCompose(isClear -> count(isClear ? byAge : all, held(open, revision, NO_VERSION)))
+        .thenAccept(ExpiryCheck::refuseAny);
+  }
+
+  private static Source held(OpenSpace open, int revision, long since) {
+    return (types, reader) -> Export.ofHeld(open, revision, since, types, reader);
+  }
+
+  private CompletableFuture<String> count(List<Surprise> surprises, Source source) {
+    if (surprises.isEmpty()) return completedFuture("");
+    List<Integer> types = surprises.stream().map(it -> it.type().id()).distinct().toList();
+    return nodesMillis()
+        .thenCompose(epochMillis -> {
+          var count = new SurpriseCount(surprises, epochMillis);
+          return source.apply(types, (_, page) -> count.add(page)).thenApply(_ -> count.inWords());
+        });
+  }
+
+  private static void refuseAny(String effects) {
     if (!effects.isEmpty()) {
-      throw new Refused(
-          Reason.INVALID, "this program would at once %s. %s".formatted(effects, WAY_ON));
+      throw new Refused(Reason.INVALID, "this program would %s. %s".formatted(effects, WAY_ON));
     }
-    return true;
   }
 
-  private String effectOf(RowExpiry expiry) {
-    int table = expiry.table().id();
-    String rows =
-        "%d of the %d rows of %s"
-            .formatted(dueCounts.get(table), counts.get(table), expiry.table());
-    return expiry.move().map(it -> "move " + rows + " to " + it.bag()).orElse("delete " + rows);
+  /** Rows expire by the nodes' clocks, and the operator's may be far off. */
+  private CompletableFuture<Long> nodesMillis() {
+    return client
+        .currentMap()
+        .thenCompose(map ->
+            Futures.all(
+                map.control().replicas().stream()
+                    .flatMap(node -> map.member(node).stream())
+                    .map(this::leadOf)
+                    .toList()))
+        .thenApply(leads -> {
+          long[] known = leads.stream().flatMapToLong(OptionalLong::stream).sorted().toArray();
+          if (known.length == 0) {
+            throw new Refused(Reason.UNAVAILABLE, "no node has told the time; try again");
+          }
+          return client.network.epochMillis() + known[known.length / 2];
+        });
+  }
+
+  /** How far a node's clock is at most ahead of this one, if it says so soon. */
+  private CompletableFuture<OptionalLong> leadOf(Member node) {
+    long askedMillis = client.network.epochMillis();
+    var lead = new CompletableFuture<OptionalLong>();
+    client.network.schedule(CLOCK_PATIENCE_MILLIS, () -> lead.complete(OptionalLong.empty()));
+    var _ =
+        client
+            .node(node, new NodeRequest.GetWallClock())
+            .whenComplete((reply, _) ->
+                lead.complete(
+                    reply instanceof NodeReply.WallClock(long millis)
+                        ? OptionalLong.of(millis - askedMillis)
+                        : OptionalLong.empty()));
+    return lead;
   }
 }

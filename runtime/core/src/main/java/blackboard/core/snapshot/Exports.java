@@ -1,5 +1,6 @@
 package blackboard.core.snapshot;
 
+import blackboard.core.engine.tuples.Ages;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.Failure;
@@ -307,9 +308,17 @@ public final class Exports {
         placeOf(type, row),
         row.bytes(),
         failure.map(it -> new Content.Parked(it.rule(), it.error())),
-        arrived == null ? OptionalLong.empty() : OptionalLong.of(clockMillis - arrived.millis()),
+        arrived == null ? ageWithoutTimer(type, row) : OptionalLong.of(clockMillis - arrived.millis()),
         Leases.stateOf(state, type, row),
         arrived == null ? Arrival.NO_NUMBER : arrived.number());
+  }
+
+  /** A deploy is told the age that a new timer would find. */
+  private OptionalLong ageWithoutTimer(int type, Row row) {
+    if (live && Regrouping.isPlainBag(state, type)) {
+      return OptionalLong.of(clockMillis - Ages.arrivedMillis(state, row.row(), clockMillis));
+    }
+    return live && Regrouping.isMergedBag(state, type) ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   /** A merged bag's tuple that was on its way is the youngest. Parked ones date each other. */

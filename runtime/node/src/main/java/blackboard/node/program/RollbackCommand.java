@@ -43,7 +43,7 @@ public final class RollbackCommand implements Runnable {
 
   @Option(
       names = "--expire-rows",
-      description = "Go ahead even if a new or shorter expiry removes stored rows at once.")
+      description = "Go ahead even if a new expiry or deadline hits stored tuples at once, or misses rows without a time.")
   private boolean expiresRows;
 
   @Override

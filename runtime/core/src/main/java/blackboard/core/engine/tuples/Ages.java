@@ -61,6 +61,12 @@ public final class Ages {
     return mark == null ? context.nowMillis() : MILLIS.decode(mark.bytes());
   }
 
+  /** The same in the state after an entry of some time. */
+  public static long arrivedMillis(Store state, long row, long savedMillis) {
+    Row mark = markAfter(state, row);
+    return mark == null ? savedMillis : MILLIS.decode(mark.bytes());
+  }
+
   private static @Nullable Row markAfter(Store store, long row) {
     return store.firstAt(Trees.META, Trees.META_MARKS, 0, row + 1);
   }
@@ -83,8 +89,8 @@ public final class Ages {
     } else if (state.isEmpty(Trees.tuples(bag.id()))) {
       return OptionalLong.empty();
     }
-    Row mark = markAfter(state, state.lowestRow(Trees.tuples(bag.id())));
-    return OptionalLong.of(mark == null ? savedMillis : MILLIS.decode(mark.bytes()));
+    return OptionalLong.of(
+        arrivedMillis(state, state.lowestRow(Trees.tuples(bag.id())), savedMillis));
   }
 
   /** Called for each entry. The first of a second marks the one before, so none is made for it. */
