@@ -141,11 +141,18 @@ public final class Checkers {
     for (Value value : tracedRemovals.distinct()) {
       verdict.check(
           ATOMIC,
-          lost.count(value) == 0,
+          lost.count(value) == 0 || mayExpire(value),
           () ->
               value.decode(ending.schema())
                   + " was taken, but reached no client and is not in doubt");
     }
+  }
+
+  private boolean mayExpire(Value row) {
+    byte[] bytes = row.typeIn(ending.schema()).codec().encode(row.decode(ending.schema()));
+    return ending.revisions().stream()
+        .flatMap(it -> it.rowExpiries().stream())
+        .anyMatch(it -> it.table().id() == row.type() && !it.lacksTime(bytes));
   }
 
   /** Promise 2. The serial replay adds that each task's inputs were there to consume. */

@@ -7,7 +7,6 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.client.Stats;
-import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
@@ -153,7 +152,7 @@ public final class Trial {
   }
 
   private long disturbances(Optional<List<List<TraceEvent>>> trace) {
-    boolean timed = revisions.getLast().rules().stream().anyMatch(RuleDef::isTimed);
+    boolean timed = revisions.getLast().changesWithTime();
     return trace.orElse(List.of()).stream()
         .flatMap(List::stream)
         .filter(event -> timed || event instanceof TraceEvent.Wrote)

@@ -35,7 +35,7 @@ record Backups(World world, SimClients clients) {
   }
 
   /** {@code uncertain} once an attempt has ended as unknown, since that may yet make the space. */
-  private CompletableFuture<Boolean> restore(
+  CompletableFuture<Boolean> restore(
       File file, String name, OptionalInt partitions, boolean uncertain) {
     var in = new ByteArrayInputStream(file.bytes);
     return Restore.from(clients.operator(), in, Optional.of(name), partitions)

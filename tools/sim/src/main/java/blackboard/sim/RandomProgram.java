@@ -53,6 +53,9 @@ record RandomProgram(
   static final int LAST_INSTANT_MILLIS = 15_000;
   static final int ROWS_PER_KEY = 3;
 
+  /** A client's {@link Green} with this fuel is refused. */
+  static final int REFUSED_FUEL = -1;
+
   /** The fields that every type has. */
   sealed interface Cell {
     long key();
@@ -84,8 +87,8 @@ record RandomProgram(
     }
   }
 
-  /** A table with many rows at a key. */
-  record Many(long key, int fuel, long value, long row) implements Cell {}
+  /** A table with many rows at a key. Some revisions let those expire that have a time. */
+  record Many(long key, int fuel, long value, long row, Instant at) implements Cell {}
 
   /** A table with one row of primitives at a key, which the engine may keep decoded. */
   record Flat(long key, int fuel, long value) implements Cell {}
@@ -122,8 +125,13 @@ record RandomProgram(
       case 5 -> new Folded(key, fuel, value, row);
       case SINGLE -> new Single(key, fuel, value, new long[value % 2 == 0 ? 2 : 80]);
       case FLAT -> new Flat(key, fuel, value);
-      default -> new Many(key, fuel, value, row);
+      default -> new Many(key, fuel, value, row, timeOf(value));
     };
+  }
+
+  /** The last walk for such rows ends well before the last instant. */
+  private static Instant timeOf(long value) {
+    return Instant.ofEpochMilli(value % 2 == 0 ? 0 : value % (LAST_INSTANT_MILLIS / 2));
   }
 
   private static long mix(long a, long b) {
@@ -307,6 +315,7 @@ record RandomProgram(
       index(SINGLE, Single::fuel, Single::value);
       index(MANY, Many::fuel, Many::value);
       index(FLAT, Flat::fuel, Flat::value);
+      bag(1).refuseWrites(it -> it.fuel() == REFUSED_FUEL, "no client may write that");
       rules.bag(Rare.class, keys, Rare::key);
       rules.bag(OrderedWorkers.Queued.class, keys, OrderedWorkers.Queued::key).leasedInOrder();
       rules.bag(Connectors.Streamed.class, keys, Connectors.Streamed::key);
@@ -342,6 +351,10 @@ record RandomProgram(
       }
       if (timed && dice.chance(0.3)) {
         bag(0).expireAfter(Duration.ofMillis(LONGEST_TIMER_MILLIS));
+      }
+      if (namesInstants() && dice.chance(0.8)) {
+        var age = Duration.ofMillis(dice.nextLong(LONGEST_TIMER_MILLIS));
+        ((Table<Long, Many>) types.get(MANY)).expireAfter(age, Many::at);
       }
     }
 

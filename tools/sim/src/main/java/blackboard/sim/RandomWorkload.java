@@ -129,7 +129,20 @@ final class RandomWorkload implements Workload {
     if (lasting) {
       session.changeOnlyUnderKeys();
     }
-    return allWatchers(watcher -> watcher.start(session));
+    return allWatchers(watcher -> watcher.start(session))
+        .thenCompose(_ -> seed % 4 == 0 ? writeRefused(session) : completedFuture(true));
+  }
+
+  /** The checkers find it if it is ever applied, since the history lacks it. */
+  private static CompletableFuture<Boolean> writeRefused(Session session) {
+    var refused = new RandomProgram.Green(0, RandomProgram.REFUSED_FUEL, 0);
+    return session
+        .insist(space -> space.write(refused))
+        .handle((_, failure) ->
+            session.verdict.check(
+                Promise.ATOMIC,
+                failure != null && failure.toString().contains("no client may write that"),
+                () -> "the write of " + refused + " ended with " + failure));
   }
 
   @Override

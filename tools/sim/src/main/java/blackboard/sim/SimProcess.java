@@ -264,7 +264,9 @@ final class SimProcess implements Network {
 
   @Override
   public long epochMillis() {
-    return (timeline.nanos() + wallLeadNanos) / MILLIS;
+    long millis = (timeline.nanos() + wallLeadNanos) / MILLIS;
+    weather.noteWallMillis(millis);
+    return millis;
   }
 
   void stepWallClock(long nanos) {

@@ -355,6 +355,13 @@ final class Simulation {
         : completedFuture(true);
   }
 
+  private CompletableFuture<?> expireHolds(Session session) {
+    boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 13 == 1;
+    return isChosen
+        ? ExpiringHolds.run(world, clients, session, this::needsDeploy)
+        : completedFuture(true);
+  }
+
   private CompletableFuture<?> completeHastily(Session session) {
     boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 7 == 1;
     return isChosen
@@ -433,6 +440,7 @@ final class Simulation {
                           follow(),
                           grow(session),
                           retryJobs(session),
+                          expireHolds(session),
                           completeHastily(session)));
                 }));
   }

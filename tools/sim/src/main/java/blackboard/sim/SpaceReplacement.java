@@ -67,7 +67,7 @@ final class SpaceReplacement {
 
   /** Before the storm. A copy is compared only where no timer could change it. */
   CompletableFuture<?> prepare() {
-    boolean timed = schema.rules().stream().anyMatch(RuleDef::isTimed);
+    boolean timed = schema.changesWithTime();
     return session
         .insist(space -> space.watch(Match.of(dice.pick(schema.types()).name())))
         .thenAccept(it -> cursor = it)

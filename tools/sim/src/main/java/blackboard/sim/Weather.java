@@ -25,6 +25,7 @@ final class Weather {
   private long driftedNanos;
 
   private long agreedNanos;
+  private long latestWallMillis;
 
   Weather(Timeline timeline, Dice dice) {
     this.timeline = timeline;
@@ -123,5 +124,14 @@ final class Weather {
 
   private long about(long nanos) {
     return dice.nextLong(nanos / 4, 2 * nanos);
+  }
+
+  void noteWallMillis(long millis) {
+    latestWallMillis = Math.max(latestWallMillis, millis);
+  }
+
+  /** No process has read a later time from its wall clock. */
+  long latestWallMillis() {
+    return latestWallMillis;
   }
 }

@@ -28,6 +28,7 @@ class CampaignTest {
                 "control: a drained node left",
                 "disk: no room for a write",
                 "disk: unsynced write torn",
+                ExpiringHolds.SAVED_IN_TIME,
                 "fault: old disk",
                 "log: a follower was overtaken by an image",
                 "network: a receiver pushed back",
