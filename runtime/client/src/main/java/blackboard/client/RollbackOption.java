@@ -15,8 +15,8 @@ public enum RollbackOption {
   KEEP_FIELDS,
 
   /**
-   * A new or shorter expiry removes stored rows and tuples at once, and leaves the rows that have no
-   * time. A new rule with {@code at} fires at once on the tuples that lack its field.
+   * A new or shorter expiry removes stored rows and tuples at once, and leaves the rows that have
+   * no time. A new rule with {@code at} fires at once on the tuples that lack its field.
    */
   EXPIRE_ROWS;
 

@@ -1,9 +1,9 @@
 package blackboard.program;
 
-import java.util.function.BiPredicate;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,9 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
         .isPresent();
   }
 
-  /** The rules with {@code at} that are new or see new fields, if their triggers ever gained any. */
+  /**
+   * The rules with {@code at} that are new or see new fields, if their triggers ever gained any.
+   */
   public List<RuleDef> deadlinesThatMayBeUnset() {
     return next.rules().stream()
         .filter(rule -> rule.epochMillis() != null && isStored(rule.trigger()))

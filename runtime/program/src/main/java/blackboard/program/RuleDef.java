@@ -1,10 +1,10 @@
 package blackboard.program;
 
-import java.util.Optional;
 import blackboard.api.Out;
 import blackboard.program.gates.Gates;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;

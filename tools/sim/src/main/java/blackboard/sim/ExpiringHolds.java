@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.util.OptionalInt;
 import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.ONCE;
@@ -17,6 +16,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -191,8 +191,8 @@ final class ExpiringHolds {
     return clients
         .pause(spec, rule, true)
         .thenCompose(_ -> trial.rest(dice.spread(100, 3000)))
-        .thenCompose(_ ->
-            dice.chance(0.3) && !trial.isHurried() ? deployMistyped() : completedFuture(true))
+        .thenCompose(
+            _ -> dice.chance(0.3) && !trial.isHurried() ? deployMistyped() : completedFuture(true))
         .thenCompose(_ -> clients.pause(spec, rule, false));
   }
 

@@ -55,8 +55,8 @@ class ExpiryGuardTest {
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
-      rules.bag(Order.class, ids, Order::id);
-      rules.table(Account.class, ids, Account::id);
+      rules.bag(Plain.Order.class, ids, Plain.Order::id);
+      rules.table(Plain.Account.class, ids, Plain.Account::id);
     }
   }
 
@@ -75,9 +75,9 @@ class ExpiryGuardTest {
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
-      var orders = rules.bag(Order.class, ids, Order::id);
-      var accounts = rules.table(Account.class, ids, Account::id);
-      if (use == Use.EXPIRY) accounts.expireAfter(Duration.ofDays(1), Account::seen);
+      var orders = rules.bag(Dated.Order.class, ids, Dated.Order::id);
+      var accounts = rules.table(Dated.Account.class, ids, Dated.Account::id);
+      if (use == Use.EXPIRY) accounts.expireAfter(Duration.ofDays(1), Dated.Account::seen);
       if (use == Use.DEADLINE || use == Use.GUARDED_DEADLINE) {
         rules
             .rule("cancel", orders)

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.util.Comparator;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import blackboard.client.Match;
 import blackboard.program.Schema;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

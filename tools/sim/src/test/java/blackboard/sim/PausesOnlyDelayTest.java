@@ -238,6 +238,10 @@ class PausesOnlyDelayTest {
     script.await(script.space.write(OVERDUE, new Visit(1)));
     script.runFor(120 * SECONDS);
     assertThat(all(script.space, Session.class)).containsExactly(OVERDUE);
+
+    pause(script.space, "renew", false);
+    script.runFor(5 * SECONDS);
+    assertThat(all(script.space, Session.class)).singleElement().isNotEqualTo(OVERDUE);
   }
 
   private <T extends Record> List<T> all(AsyncSpace space, Class<T> type) {

@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import java.util.Comparator;
-import blackboard.client.Stats;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +10,13 @@ import blackboard.api.Rules;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Saved;
+import blackboard.client.Stats;
 import blackboard.client.transport.Futures;
 import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -229,7 +229,8 @@ class RowExpiryTest {
     script.await(script.space.write(last));
 
     for (int i = 0; i < 12; i++) {
-      int revision = script.await(script.clients.pause(script.spec, "expire Txn", false)).revision();
+      int revision =
+          script.await(script.clients.pause(script.spec, "expire Txn", false)).revision();
       while (script.await(script.space.stats(0)).revision() < revision) script.runFor(MILLIS);
       script.await(script.clients.pause(script.spec, "expire Txn", true));
     }

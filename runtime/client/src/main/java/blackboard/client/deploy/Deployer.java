@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a space another program, unless that would look for a stored tuple at another key or row,
- * or would hide one, could misplace its newer fields, or has a {@link Surprise} for it, against the caller's {@link Terms}.
+ * or would hide one, could misplace its newer fields, or has a {@link Surprise} for it, against the
+ * caller's {@link Terms}.
  *
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has

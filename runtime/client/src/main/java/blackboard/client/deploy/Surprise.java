@@ -71,7 +71,8 @@ sealed interface Surprise {
   record OldTuples(TupleType type) implements Surprise {
     @Override
     public boolean befalls(Content content, long epochMillis) {
-      long ageMillis = content instanceof Content.Stored it ? it.ageMillis().orElse(Long.MAX_VALUE) : 0;
+      long ageMillis =
+          content instanceof Content.Stored it ? it.ageMillis().orElse(Long.MAX_VALUE) : 0;
       return ageMillis >= type.expiryAge().orElseThrow().toMillis();
     }
 

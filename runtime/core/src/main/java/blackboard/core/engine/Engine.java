@@ -1,6 +1,5 @@
 package blackboard.core.engine;
 
-import blackboard.program.RuleDef;
 import blackboard.core.engine.execution.Emissions;
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.execution.Runner;
@@ -36,6 +35,7 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.engine.tuples.TypePlan;
+import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
@@ -139,7 +139,14 @@ public final class Engine {
         schema.rowExpiries().stream()
             .map(it ->
                 new ExpiredRows(
-                    it, pausedRules.contains(it.name()), context, plan, room, locks, matcher, tally))
+                    it,
+                    pausedRules.contains(it.name()) || plan.isUsedByPausedRule(it.table()),
+                    context,
+                    plan,
+                    room,
+                    locks,
+                    matcher,
+                    tally))
             .toList();
   }
 
@@ -246,10 +253,6 @@ public final class Engine {
 
   public List<ExpiredRows> expiries() {
     return expiries;
-  }
-
-  public boolean isPaused(RuleDef rule) {
-    return !List.of(plan.role(rule.trigger()).rules()).contains(rule);
   }
 
   /** False only if all of a rule's triggers wait for an input or for their time. */

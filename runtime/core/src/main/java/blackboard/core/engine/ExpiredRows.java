@@ -145,7 +145,7 @@ public final class ExpiredRows {
     Optional<String> error = stuck.errorOf(new Position(row.key(), row.row()), row.bytes());
     String why;
     if (isPaused) {
-      why = "the expiry is paused";
+      why = "it is paused, or a rule that uses the table is";
     } else if (expiry.lacksTime(row.bytes())) {
       why = "the row's time is not set, so it never expires";
     } else {
@@ -170,15 +170,16 @@ public final class ExpiredRows {
   /** The same with one row's key, as the statistics show hot keys. */
   public Optional<String> problemWithKey() {
     TupleType table = expiry.table();
-    Optional<String> key =
-        stuck
-            .first()
-            .map(at ->
-                context.store.get(
-                    Trees.tuples(table.id()), at.key().high(), at.key().low(), at.row()))
-            .flatMap(table::describeKey);
+    Optional<String> key = stuck.first().flatMap(this::rowAt).flatMap(table::describeKey);
     return problem()
         .map(it ->
-            it + key.map(("; see 'blackboard explain " + table.name() + " --key %s'")::formatted).orElse(""));
+            it
+                + key.map(("; see 'blackboard explain " + table.name() + " --key %s'")::formatted)
+                    .orElse(""));
+  }
+
+  private Optional<byte[]> rowAt(Position at) {
+    int tree = Trees.tuples(expiry.table().id());
+    return Optional.ofNullable(context.store.get(tree, at.key().high(), at.key().low(), at.row()));
   }
 }

@@ -22,7 +22,7 @@ import java.util.Set;
 /**
  * Without runs, a due row waits as a write does for the older triggers at its key, since one may
  * renew it. It also waits for those that a write passes: of merged bags, and of rules that have a
- * priority or are paused.
+ * priority.
  */
 final class ExpiryBehindTriggers implements ExpiryQueue {
   /** Triggers may wait for a lost partition. The walk then goes on, and leaves contested rows. */
@@ -32,7 +32,6 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
   private final Engine engine;
   private final ExpirySteps steps;
   private final List<RuleDef> unordered;
-  private final List<RuleDef> paused;
   private final ArrayDeque<Edit.Expire> inTurn = new ArrayDeque<>();
   private int waitingRows;
   private long lastMoveMillis;
@@ -43,13 +42,12 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
     this.steps = steps;
     // Or each of a key's rows would wait for the tuple that the last one has become.
     TupleType bag = expiry.move().map(RowExpiry.Move::bag).orElse(null);
-    List<RuleDef> rules =
+    unordered =
         engine.schema().rules().stream()
-            .filter(it -> !it.trigger().equals(bag) && it.trigger().placedWith(expiry.table()))
-            .filter(it -> it.inputs().stream().anyMatch(input -> input.type().equals(expiry.table())))
+            .filter(it -> !it.keepsOrder() && !it.trigger().equals(bag))
+            .filter(
+                it -> it.inputs().stream().anyMatch(input -> input.type().equals(expiry.table())))
             .toList();
-    paused = rules.stream().filter(engine::isPaused).toList();
-    unordered = rules.stream().filter(it -> !it.keepsOrder() && !engine.isPaused(it)).toList();
   }
 
   @Override
@@ -79,7 +77,6 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
     boolean mayWait = !isCrowded();
     var free = new ArrayList<Position>();
     byKey.forEach((spot, rows) -> {
-      if (paused.stream().anyMatch(rule -> hasTrigger(rule, spot))) return;
       if (!contested.contains(spot) && !hasUnorderedTask(spot)) {
         free.addAll(rows);
       } else if (mayWait) {

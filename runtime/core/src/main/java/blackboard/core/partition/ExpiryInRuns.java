@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Files due rows for the run <i>after</i> the one that a write would get now. So they meet the
- * finished state of all that was confirmed before, with its tasks and its chunks from earlier tiers.
+ * finished state of all that was confirmed before, with its tasks and its chunks from earlier
+ * tiers.
  *
  * <p>Rows are filed in rounds. A run never waits for room or for a rest, so it may leave the end of
  * a round undone. The walk then goes back, and the next round is smaller.

@@ -178,7 +178,8 @@ final class LeaderParts {
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
     if (code.spec().passesPausedTimers()) next.passPausedTimers();
     engine = next;
-    sweep = new ExpirySweep(context, surroundings, room, next, calls.order(), term + engineRevision);
+    sweep =
+        new ExpirySweep(context, surroundings, room, next, calls.order(), term + engineRevision);
     predictor = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;
     context.revision = engineRevision;
     ages.use(schema);

@@ -1,8 +1,7 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.ExpiredRows;
-import java.util.function.Function;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.ExpiredRows;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
@@ -19,6 +18,7 @@ import blackboard.wire.RefusalCode;
 import blackboard.wire.space.Reply;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader says of its own partition: to the coordinator, and in words to a user. */

@@ -136,7 +136,8 @@ public final class Partition implements Machine {
   private long rankedPutBytes = -1;
   private long trimNanos;
   private boolean mayTrimLater;
-  private volatile Load load = new Load(0, 0, 0, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
+  private volatile Load load =
+      new Load(0, 0, 0, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
 
   /** Only the parts of {@code spec} that no revision changes are used. */
   public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {

@@ -1,7 +1,7 @@
 package blackboard.core.snapshot;
 
-import blackboard.core.engine.tuples.Ages;
 import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Ages;
 import blackboard.core.engine.tuples.Arrival;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
@@ -308,7 +308,9 @@ public final class Exports {
         placeOf(type, row),
         row.bytes(),
         failure.map(it -> new Content.Parked(it.rule(), it.error())),
-        arrived == null ? ageWithoutTimer(type, row) : OptionalLong.of(clockMillis - arrived.millis()),
+        arrived == null
+            ? ageWithoutTimer(type, row)
+            : OptionalLong.of(clockMillis - arrived.millis()),
         Leases.stateOf(state, type, row),
         arrived == null ? Arrival.NO_NUMBER : arrived.number());
   }

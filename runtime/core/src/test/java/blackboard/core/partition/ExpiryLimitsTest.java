@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExpiryLimitsTest {
   private static final Duration AGE = Duration.ofDays(90);
   private static final Instant OLD = Instant.ofEpochSecond(-1_000_000_000);
-  private static final long BATCH_BYTES = new PartitionLimits(SmallNode.HEAP_BYTES / 32).batchBytes();
+  private static final long BATCH_BYTES =
+      new PartitionLimits(SmallNode.HEAP_BYTES / 32).batchBytes();
   private static final long LOOP_MILLIS = 5000;
 
   record Doc(long id, Instant at, byte[] body) {}

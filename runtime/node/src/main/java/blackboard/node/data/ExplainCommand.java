@@ -1,12 +1,12 @@
 package blackboard.node.data;
 
-import blackboard.program.RowExpiry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.Explanation;
 import blackboard.client.Match;
 import blackboard.client.Progress;
 import blackboard.client.Space;
+import blackboard.program.RowExpiry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

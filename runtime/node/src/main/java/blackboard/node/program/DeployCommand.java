@@ -51,7 +51,8 @@ public final class DeployCommand implements Runnable {
 
   @Option(
       names = "--expire-rows",
-      description = "Go ahead even if a new expiry or deadline hits stored tuples at once, or misses rows without a time.")
+      description =
+          "Go ahead even if a new expiry or deadline hits stored tuples at once, or misses rows without a time.")
   private boolean expiresRows;
 
   @Parameters(paramLabel = "PROGRAM", description = "A .java file or a jar.")

@@ -43,7 +43,8 @@ public final class RollbackCommand implements Runnable {
 
   @Option(
       names = "--expire-rows",
-      description = "Go ahead even if a new expiry or deadline hits stored tuples at once, or misses rows without a time.")
+      description =
+          "Go ahead even if a new expiry or deadline hits stored tuples at once, or misses rows without a time.")
   private boolean expiresRows;
 
   @Override

@@ -1,12 +1,12 @@
 package blackboard.wire.control;
 
-import java.util.regex.Pattern;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * What one node sees.

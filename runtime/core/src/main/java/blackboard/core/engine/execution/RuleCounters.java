@@ -1,10 +1,10 @@
 package blackboard.core.engine.execution;
 
-import blackboard.program.RowExpiry;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.store.Store;
+import blackboard.program.RowExpiry;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
