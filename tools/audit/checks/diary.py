@@ -22,7 +22,9 @@ def standby(record: Record) -> Verdict:
     verdict = Verdict("standby", "a promoted standby has the newest state that was saved")
     for copy in record["diary.promoted"]:
         judge_copy(verdict, record, copy)
-    verdict.note("times that it ended early", len(record["diary.standby_ended"]))
+    for end in record["diary.standby_ended"]:
+        verdict.require(not end["had_state"], f"it ended by itself: {end}")
+    verdict.note("times that it could not start", len(record["diary.standby_ended"]))
     return verdict
 
 

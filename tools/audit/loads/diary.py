@@ -53,11 +53,16 @@ class Diary(SpaceLoad):
         """As a supervisor would, it starts the standby again if that has ended."""
         if not self.points or self.standby and self.standby.poll() is None:
             return
+        path = self.options.record / "standby.log"
         if self.standby:
-            self.recorder.add("diary.standby_ended", exit=self.standby.returncode, end=now())
+            had_state = b'{"at"' in path.read_bytes()[self.logged_bytes :]
+            self.recorder.add(
+                "diary.standby_ended", exit=self.standby.returncode, end=now(), had_state=had_state
+            )
         where = "--cluster", self.options.cluster, "--space", STANDBY
         line = commands.line("blackboard", "restore", *where, "--follow", self.target)
-        with open(self.options.record / "standby.log", "a") as log:
+        with open(path, "a") as log:
+            self.logged_bytes = log.tell()
             self.standby = subprocess.Popen(line, stdout=log, stderr=log)
 
     def transfer(self):

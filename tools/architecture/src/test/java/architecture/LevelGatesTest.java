@@ -21,6 +21,7 @@ class LevelGatesTest {
           "Embedded",
           "EntryHeader",
           "Finalizer",
+          "HeldSpace",
           "NodeCommand",
           "OperatorChanges",
           "Restore",

@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,9 +23,6 @@ import java.util.zip.CRC32C;
  * point's number.
  */
 final class Archive {
-  /** The level whose rows and records the files hold. */
-  static final FormatLevel LEVEL = FormatLevel.FLOOR;
-
   private static final String STEPS = "steps";
   private static final String BASES = "bases";
   private static final String PARTS = "parts";
@@ -39,6 +38,19 @@ final class Archive {
   record Base(long number, long epochMillis) {
     private String name() {
       return nameOf(number) + "-" + epochMillis;
+    }
+  }
+
+  /** What a part's name says. It may be that of a file which was never finished. */
+  record Part(String name, long number, long attempt) {
+    private static final Pattern NAME = Pattern.compile(NUMBER + "-(\\p{XDigit}{16})-.+");
+
+    static Optional<Part> named(String name) {
+      Matcher match = NAME.matcher(name);
+      return match.matches()
+          ? Optional.of(
+              new Part(name, numberIn(name), HexFormat.fromHexDigitsToLong(match.group(1))))
+          : Optional.empty();
     }
   }
 
@@ -74,6 +86,16 @@ final class Archive {
         .toList();
   }
 
+  /** The highest number of any of these bases, or of any step, and at least a given one. */
+  long lastNumber(long least, List<Base> bases) throws IOException {
+    long known = bases.isEmpty() ? least : Math.max(least, bases.getLast().number());
+    return stepsAfter(known).stream().reduce(known, Math::max);
+  }
+
+  List<String> partsOf(long number) throws IOException {
+    return target.list(PARTS, nameOf(number), nameOf(number + 1));
+  }
+
   /** The names of the parts of a point and of later ones. */
   List<String> partsFrom(long number) throws IOException {
     return target.list(PARTS, nameOf(number), PAST_NUMBERS);
@@ -92,6 +114,14 @@ final class Archive {
     return file.isEmpty()
         ? Optional.empty()
         : Optional.of(decode(STEPS, nameOf(number), file.get(), POINTS));
+  }
+
+  Optional<Point> stepIfSound(long number) throws IOException {
+    try {
+      return stepIfAny(number);
+    } catch (DamageException _) {
+      return Optional.empty();
+    }
   }
 
   void requireToFollow(Point step, Point before) throws DamageException {
@@ -113,14 +143,14 @@ final class Archive {
    * its own step of this number, but only behind a later base. It may be repeated.
    */
   boolean commit(Point step) throws IOException {
-    return create(STEPS, nameOf(step.number()), POINTS.encode(step))
+    return create(STEPS, nameOf(step.number()), step.level(), POINTS.encode(step))
         && target.list(BASES, nameOf(step.number() + 1), PAST_NUMBERS).isEmpty();
   }
 
   Base addBase(Point whole) throws IOException {
     var base = new Base(whole.number(), whole.epochMillis());
     // Any other of this name has the same state.
-    var _ = create(BASES, base.name(), POINTS.encode(whole));
+    var _ = create(BASES, base.name(), whole.level(), POINTS.encode(whole));
     return base;
   }
 
@@ -129,13 +159,19 @@ final class Archive {
   }
 
   void addPart(String name, List<Point.Page> pages) throws IOException {
-    if (!create(PARTS, name, PAGES.encode(new Point.Part(pages)))) {
+    // Whoever reads it has met the level of its rows in its point.
+    if (!create(PARTS, name, FormatLevel.FLOOR, PAGES.encode(new Point.Part(pages)))) {
       throw new IOException(path(PARTS, name) + " exists already");
     }
   }
 
   void deletePart(String name) throws IOException {
     target.delete(PARTS, name);
+  }
+
+  void deleteBase(Base base, List<String> parts) throws IOException {
+    target.delete(BASES, base.name());
+    for (String name : parts) deletePart(name);
   }
 
   /** The bases go first, so that no restore begins with one that has lost its steps. */
@@ -148,9 +184,10 @@ final class Archive {
   }
 
   /** An attempt whose reply was lost may have made the file. */
-  private boolean create(String folder, String name, byte[] body) throws IOException {
+  private boolean create(String folder, String name, FormatLevel level, byte[] body)
+      throws IOException {
     var file = ByteBuffer.allocate(MARK.length + body.length + 2 * Integer.BYTES);
-    file.put(MARK).putInt(LEVEL.number()).put(body);
+    file.put(MARK).putInt(level.number()).put(body);
     file.putInt(checksum(folder, name, file.array()));
     return target.create(folder, name, file.array())
         || Arrays.equals(

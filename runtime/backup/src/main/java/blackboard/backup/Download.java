@@ -2,6 +2,7 @@ package blackboard.backup;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Download {
   /** Each read of a remote target takes tens of milliseconds, and a chain has thousands. */
-  private static final int READS_AHEAD = 8;
+  private static final int SMALL_READS_AHEAD = 8;
+
+  /** These take megabytes each, of a heap that is sized for the space. */
+  private static final int LARGE_READS_AHEAD = 3;
+
+  private static final int SMALL_BYTES = 1 << 20;
+
+  /** An instant so soon after a state means that state, also if a gap follows it. */
+  static final Duration BEFORE_GAP = Duration.ofSeconds(2);
+
+  /** Even an idle space has a state this recent, while it is followed. */
+  private static final Duration USUAL_AGE = Duration.ofSeconds(65);
 
   record Reached(Point point, byte[] jar) {}
 
@@ -40,62 +53,85 @@ final class Download {
     this.threads = threads;
   }
 
+  /** The newest whole point that can be read, without its rows. */
+  static Reached head(Archive archive) throws IOException {
+    @Nullable DamageException damage = null;
+    for (Archive.Base base : archive.bases().reversed()) {
+      try {
+        return ofWhole(archive.base(base));
+      } catch (DamageException e) {
+        damage = Objects.requireNonNullElse(damage, e);
+      }
+    }
+    if (damage != null) throw damage;
+    return ofWhole(firstStepIfWhole(archive).orElseThrow(() -> noBase(archive)));
+  }
+
+  private static Reached ofWhole(Point whole) {
+    return new Reached(whole, whole.jar().orElseThrow());
+  }
+
+  private static IOException noBase(Archive archive) {
+    return new IOException(archive + " holds no base of a continuous backup");
+  }
+
   /** The newest point that is not after an instant. */
   Reached until(Optional<Instant> at, Consumer<String> caveats) throws IOException {
     Instant limit = at.orElse(Instant.MAX);
+    Reached found = until(limit, caveats);
+    if (at.isPresent() && found.point.instant().plus(USUAL_AGE).isBefore(limit)) {
+      caveats.accept("nothing was saved between %s and %s".formatted(found.point.at(), limit));
+    }
+    return found;
+  }
+
+  private Reached until(Instant limit, Consumer<String> caveats) throws IOException {
     List<Archive.Base> bases = archive.bases();
     @Nullable DamageException damage = null;
     for (Archive.Base base : bases.reversed()) {
       if (Instant.ofEpochMilli(base.epochMillis()).isAfter(limit)) continue;
       try {
+        spool.clear();
         add(archive.base(base));
         if (damage != null) caveats.accept(damage.getMessage() + ", so an earlier base is used");
-        return followSteps(limit, base.number(), bases);
+        return followSteps(limit, bases);
       } catch (DamageException e) {
+        // The follower deletes a base that a later one has made needless.
+        if (!archive.bases().contains(base)) return until(limit, caveats);
         damage = Objects.requireNonNullElse(damage, e);
       }
     }
-    Optional<Point> first = firstStepIfWhole().filter(it -> !it.instant().isAfter(limit));
+    Optional<Point> first = firstStepIfWhole(archive).filter(it -> !it.instant().isAfter(limit));
     if (damage == null && first.isPresent()) {
       // A follower was stopped between its first step and that step's base.
       add(first.get());
-      return followSteps(limit, 0, bases);
+      return followSteps(limit, bases);
     }
     if (damage != null) {
       throw new IOException(
           damage.getMessage() + ", and no earlier state is good" + laterStates(limit, bases));
     }
+    if (bases.isEmpty()) throw noBase(archive);
     throw new IOException(
-        bases.isEmpty()
-            ? archive + " holds no base of a continuous backup"
-            : "%s has no state as early as %s; its oldest is of %s"
-                .formatted(archive, limit, Instant.ofEpochMilli(bases.getFirst().epochMillis())));
+        "%s has no state as early as %s; its oldest is of %s"
+            .formatted(archive, limit, Instant.ofEpochMilli(bases.getFirst().epochMillis())));
   }
 
-  private Optional<Point> firstStepIfWhole() throws IOException {
-    try {
-      return Optional.of(archive.step(0)).filter(Point::isWhole);
-    } catch (DamageException _) {
-      return Optional.empty();
-    }
+  private static Optional<Point> firstStepIfWhole(Archive archive) throws IOException {
+    return archive.stepIfSound(0).filter(Point::isWhole);
   }
 
-  private Reached followSteps(Instant limit, long after, List<Archive.Base> bases)
-      throws IOException {
-    long lastNumber =
-        LongStream.concat(
-                archive.stepsAfter(after).stream().mapToLong(it -> it),
-                bases.stream().mapToLong(Archive.Base::number))
-            .max()
-            .orElse(after);
-    var steps =
-        new Ahead<>(LongStream.rangeClosed(after + 1, lastNumber).iterator(), archive::step);
+  private Reached followSteps(Instant limit, List<Archive.Base> bases) throws IOException {
+    var steps = stepsUpTo(archive.lastNumber(reached().point.number(), bases));
     try {
       // Times rise by whole milliseconds, so no step can follow one that is so near the limit.
       while (steps.hasNext() && !reached().point.instant().plusMillis(1).isAfter(limit)) {
         Point step = steps.next();
         archive.requireToFollow(step, reached().point);
-        if (step.instant().isAfter(limit)) break;
+        if (step.instant().isAfter(limit)) {
+          if (step.isWhole()) requireBeforeGap(limit, step);
+          break;
+        }
         add(step);
       }
       return reached();
@@ -108,6 +144,15 @@ final class Download {
     }
   }
 
+  private void requireBeforeGap(Instant limit, Point end) throws IOException {
+    Instant start = reached().point.instant();
+    if (limit.isAfter(start.plus(BEFORE_GAP))) {
+      throw new IOException(
+          "the changes around %s were not saved; restore the state before them with --at %s, or the one after with --at %s"
+              .formatted(limit, start, end.instant()));
+    }
+  }
+
   private static String laterStates(Instant limit, List<Archive.Base> bases) {
     return bases.stream()
         .map(it -> Instant.ofEpochMilli(it.epochMillis()))
@@ -117,15 +162,38 @@ final class Download {
         .orElse("");
   }
 
+  /** Has the spool's pages follow a point that the caller holds. */
+  void startAt(Reached held) {
+    reached = held;
+  }
+
+  /** If it fails, it has {@linkplain #reached reached} some earlier step. */
+  void followUpTo(long lastNumber) throws IOException {
+    var steps = stepsUpTo(lastNumber);
+    while (steps.hasNext()) follow(steps.next());
+  }
+
+  void follow(Point step) throws IOException {
+    archive.requireToFollow(step, reached().point);
+    add(step);
+  }
+
+  private Ahead<Long, Point> stepsUpTo(long lastNumber) {
+    return new Ahead<>(
+        LongStream.rangeClosed(reached().point.number() + 1, lastNumber).iterator(),
+        archive::step,
+        step -> step.rows().bytes() < SMALL_BYTES);
+  }
+
   private void add(Point point) throws IOException {
-    if (point.isWhole()) spool.clear();
-    var parts = new Ahead<>(point.rows().parts().iterator(), archive::part);
+    var parts = new Ahead<>(point.rows().parts().iterator(), archive::part, _ -> false);
     while (parts.hasNext()) spool.add(parts.next());
     spool.add(point.rows().rest());
+    spool.endPoint(point.isWhole());
     reached = new Reached(point, point.jar().orElseGet(() -> reached().jar));
   }
 
-  private Reached reached() {
+  Reached reached() {
     return Objects.requireNonNull(reached);
   }
 
@@ -133,11 +201,14 @@ final class Download {
   private final class Ahead<N, T> {
     private final Iterator<N> names;
     private final FileReader<N, T> reader;
+    private final Predicate<T> isSmall;
     private final ArrayDeque<CompletableFuture<T>> begun = new ArrayDeque<>();
+    private int width = LARGE_READS_AHEAD;
 
-    Ahead(Iterator<N> names, FileReader<N, T> reader) {
+    Ahead(Iterator<N> names, FileReader<N, T> reader, Predicate<T> isSmall) {
       this.names = names;
       this.reader = reader;
+      this.isSmall = isSmall;
     }
 
     boolean hasNext() {
@@ -145,12 +216,14 @@ final class Download {
     }
 
     T next() throws IOException {
-      while (names.hasNext() && begun.size() < READS_AHEAD) {
+      while (names.hasNext() && begun.size() < width) {
         N name = names.next();
         begun.add(FileJob.on(threads, () -> reader.read(name)));
       }
       try {
-        return begun.remove().join();
+        T file = begun.remove().join();
+        width = isSmall.test(file) ? SMALL_READS_AHEAD : LARGE_READS_AHEAD;
+        return file;
       } catch (CompletionException e) {
         if (e.getCause() instanceof UncheckedIOException it) throw it.getCause();
         throw e;

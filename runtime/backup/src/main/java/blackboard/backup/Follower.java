@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.backup.DifferenceReader.State;
 import blackboard.client.Backup;
-import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.backup.BackupFile;
@@ -14,6 +13,7 @@ import blackboard.client.context.ClientContext;
 import blackboard.client.context.KeepAlive;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
+import blackboard.wire.FormatChange;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
@@ -27,14 +27,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a target up with a space. At each turn it pins a fresh version, and saves how that differs
  * from the last. If the nodes have lost the last, it saves the new one whole. Bases are otherwise
- * written beside the steps, so they add no lag. It outlasts outages of the cluster and the target.
- * Its state belongs to the client's loop thread.
+ * written beside the steps, so they add no lag. Checking the target and pruning it wait neither for
+ * those nor for each other. It outlasts outages of the cluster and the target. Its state belongs to
+ * the client's loop thread.
  */
 public final class Follower {
   /** How many partitions are read at a time. A base can wait, and should not slow the space. */
@@ -42,14 +42,11 @@ public final class Follower {
 
   private static final int BASE_WIDTH = 2;
 
-  /** A step costs a restore about as much as so many bytes of rows, however few it has. */
-  private static final int STEP_WEIGHT = 64 << 10;
-
   /** An idle space gets a point this often, for its timers' sake. */
   private static final long IDLE_MILLIS = 60_000;
 
-  private static final long UPKEEP_MILLIS = 60_000;
   private static final long RETRY_MILLIS = 500;
+  private static final Duration MAP_PATIENCE = Duration.ofMillis(200);
 
   /**
    * How to follow.
@@ -72,22 +69,33 @@ public final class Follower {
      */
     void covered(long untilNanos, Optional<Point> saved);
 
+    /** An earlier follower left the target with every write from before this time. */
+    default void resumed(long untilNanos) {}
+
     void addedBase(Point base);
 
     /** Something has failed, and the follower goes on. It may be told on any thread. */
     void setback(String what);
   }
 
+  /** When a version was asked for, and when it had closed. */
+  private record Times(long askedMillis, long closedMillis) {}
+
   private record Taken(Point point, boolean isIdle) {}
+
+  /** A step has landed that the follower did not know of, and its turn begins again. */
+  private static final class Overtaken extends RuntimeException {}
 
   private final ClientContext client;
   private final OpenSpace open;
   private final Archive archive;
-  private final Upkeep upkeep;
   private final Options options;
   private final Executor files;
   private final Listener listener;
   private final VersionPins pins;
+  private final NodesClock clock;
+  private final Attempts attempts;
+  private final Upkeep upkeep;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
   private long nextNumber;
@@ -95,17 +103,14 @@ public final class Follower {
   private long weight;
 
   /** The point that the next can follow. */
-  private Optional<Point> last;
-
-  /** The base from which the steps lead to that, as far as is known. */
-  private Optional<Point> base = Optional.empty();
+  private Optional<Point> last = Optional.empty();
 
   private BackupFile.@Nullable Head program;
   private int lostInARow;
-  private boolean isKeepingUp;
-  private boolean hasJustLooked;
-  private long upkeepDueMillis;
   private long baseRetryMillis = Long.MIN_VALUE;
+
+  /** Only the first number that it tries can go to a follower that has been killed. */
+  private boolean mayMeetLatePut = true;
 
   private Follower(
       OpenSpace open,
@@ -120,14 +125,21 @@ public final class Follower {
     this.options = options;
     this.files = files;
     this.listener = listener;
-    upkeep = new Upkeep(archive, options.keep.toMillis());
+    clock = new NodesClock(client);
+    attempts = new Attempts(archive);
     pins =
-        new VersionPins(open, tip.newest().map(Point::holder).orElseGet(client.random::nextLong));
-    nextNumber = tip.nextNumber();
-    lastMillis = tip.newest().map(Point::epochMillis).orElse(0L);
-    weight = tip.newest().map(Point::weight).orElse(0L);
-    last = tip.last();
-    upkeepDueMillis = open.partitions.millis();
+        new VersionPins(
+            open,
+            tip.newest().map(VersionPins::firstHolderAfter).orElseGet(client.random::nextLong));
+    upkeep =
+        new Upkeep(
+            client.network,
+            new Upkeep.Files(archive, attempts, files),
+            clock,
+            options.keep.toMillis(),
+            listener::setback,
+            this::report,
+            ended);
   }
 
   /**
@@ -152,7 +164,7 @@ public final class Follower {
                       requireFit(client.knownMap().orElseThrow(), spec, archive, tip);
                       var follower =
                           new Follower(client.open(spec), archive, tip, options, files, listener);
-                      follower.begin();
+                      follower.begin(tip);
                       return completedFuture(follower);
                     })));
   }
@@ -177,12 +189,37 @@ public final class Follower {
     return ended;
   }
 
-  private void begin() {
+  private void begin(Tip tip) {
+    goOnFrom(tip);
+    var _ = KeepAlive.during(client, Timings.REPIN_MILLIS, pins::renew, () -> ended);
+    tip.newest().ifPresent(it -> clock.showedBefore(it.epochMillis()));
+    clock.runUntil(ended);
+    Futures.then(
+        clock.known(),
+        ended,
+        _ -> {
+          tip.newest().ifPresent(this::tellAge);
+          upkeep.begin(tip);
+          takeTurn();
+        });
+  }
+
+  private void goOnFrom(Tip tip) {
+    nextNumber = tip.nextNumber();
+    lastMillis = tip.newest().map(Point::epochMillis).orElse(0L);
+    weight = tip.newest().map(Point::weight).orElse(0L);
+    last = tip.last();
     last.ifPresent(it -> {
       var _ = pins.keep(it.number(), it.version());
     });
-    var _ = KeepAlive.during(client, Timings.REPIN_MILLIS, pins::renew, () -> ended);
-    takeTurn();
+  }
+
+  /** A state that is dated in the future may be of any age. */
+  private void tellAge(Point newest) {
+    long ageMillis = clock.epochMillis() - newest.completeMillis();
+    if (ageMillis >= -NodesClock.LEAP_MILLIS) {
+      listener.resumed(client.network.nanos() - Math.max(0, ageMillis) * 1_000_000);
+    }
   }
 
   private void takeTurn() {
@@ -205,63 +242,89 @@ public final class Follower {
   private long succeeded(long askedNanos, Optional<Point> saved) {
     lostInARow = 0;
     listener.covered(askedNanos, saved);
-    keepUp(last.orElseThrow());
+    addBaseIfDue(last.orElseThrow());
     return Math.max(
         0, options.every.toMillis() - (client.network.nanos() - askedNanos) / 1_000_000);
   }
 
   /** Either of two versions may be the one that has gone, and only the new one can be replaced. */
   private long failed(Throwable failure) {
+    if (Futures.cause(failure) instanceof Overtaken) return 0;
     if (!Futures.isRefusal(failure, Reason.EXPIRED) || last.isEmpty()) {
       report(failure);
       return RETRY_MILLIS;
     }
     if (++lostInARow > 1) {
-      listener.setback(
-          "the nodes no longer have the state of %s, so the next is saved whole"
-              .formatted(last.get().instant()));
-      pins.forget(last.get().number());
-      last = Optional.empty();
+      saveNextWhole("the nodes no longer have the state of " + last.get().instant());
     }
     return 0;
   }
 
+  private void saveNextWhole(String why) {
+    listener.setback(why + ", so the next is saved whole");
+    last.ifPresent(it -> pins.forget(it.number()));
+    last = Optional.empty();
+  }
+
   /** Ends the follower unless the failure may pass. */
   private void report(Throwable failure) {
-    switch (Futures.cause(failure)) {
-      case UncheckedIOException it ->
-          listener.setback("cannot save to " + archive + ": " + it.getCause());
-      case BlackboardException it when mayPass(it.reason()) && !client.isClosed() ->
-          listener.setback(it.getMessage());
-      case Throwable other -> ended.completeExceptionally(other);
+    Throwable cause = Futures.cause(failure);
+    if (!Setbacks.mayPass(cause, client)) {
+      ended.completeExceptionally(cause);
+    } else if (cause instanceof UncheckedIOException it) {
+      listener.setback("cannot save to " + archive + ": " + it.getCause());
+    } else {
+      listener.setback(String.valueOf(cause.getMessage()));
     }
   }
 
-  private static boolean mayPass(Reason reason) {
-    return switch (reason) {
-      case BUSY, FULL, UNAVAILABLE, EXPIRED -> true;
-      case INVALID, NOT_FOUND, TOO_LARGE, FORBIDDEN -> false;
-    };
-  }
-
   private CompletableFuture<Optional<Point>> askAndStep() {
-    return onLoop(open.reads.fresh(client.settings.timeoutMillis()), this::step);
+    long askedSteadyMillis = clock.steadyMillis();
+    return onLoop(
+        open.reads.fresh(client.settings.timeoutMillis()), fresh -> step(fresh, askedSteadyMillis));
   }
 
-  private CompletableFuture<Optional<Point>> step(Reply.Version fresh) {
+  private CompletableFuture<Optional<Point>> step(Reply.Version fresh, long askedSteadyMillis) {
     BackupFile.Head head = program;
     if (head == null || head.spec().revision() != fresh.revision()) {
       return onLoop(learnProgram(), _ -> askAndStep());
     }
-    // Only now has the version closed. An earlier time would let in what was written after it.
-    long epochMillis = Math.max(lastMillis + 1, client.network.epochMillis());
+    Times times = timesOf(askedSteadyMillis);
     return onLoop(
-        onLoop(
-            pins.keep(nextNumber, fresh.version()), _ -> read(head, fresh.version(), epochMillis)),
-        taken ->
-            taken.isIdle && epochMillis - lastMillis < IDLE_MILLIS
-                ? completedFuture(Optional.empty())
-                : commit(taken.point).thenApply(Optional::of));
+        pins.keep(nextNumber, fresh.version()),
+        _ ->
+            attempt(
+                nextNumber,
+                parts ->
+                    onLoop(
+                        read(head, fresh.version(), times, parts),
+                        taken ->
+                            taken.isIdle && times.closedMillis - lastMillis < IDLE_MILLIS
+                                ? completedFuture(Optional.empty())
+                                : commit(taken.point).thenApply(Optional::of))));
+  }
+
+  /** Only now has the version closed. An earlier time would let in what was written after it. */
+  private Times timesOf(long askedSteadyMillis) {
+    long nowMillis = clock.epochMillis();
+    long askedMillis = nowMillis - (clock.steadyMillis() - askedSteadyMillis);
+    if (nowMillis >= lastMillis - NodesClock.LEAP_MILLIS) {
+      return new Times(askedMillis, Math.max(lastMillis + 1, nowMillis));
+    }
+    // A restore stops at the first step that is too late, so only a base can lead past those.
+    if (last.isPresent()) {
+      saveNextWhole(
+          "the last state is dated %s, which is in the future".formatted(last.get().instant()));
+    }
+    return new Times(askedMillis, nowMillis);
+  }
+
+  private <T> CompletableFuture<T> attempt(
+      long number, Function<PartWriter, CompletableFuture<T>> job) {
+    long attempt = attempts.begin(clock.epochMillis(), client.random.nextInt());
+    return Futures.guarded(
+            () -> job.apply(new PartWriter(archive, number, attempt, options.partBytes)))
+        .whenComplete((_, _) -> attempts.end(attempt));
   }
 
   /**
@@ -285,40 +348,52 @@ public final class Follower {
         .thenAcceptAsync(head -> program = head, client.network);
   }
 
-  private CompletableFuture<Taken> read(BackupFile.Head head, long version, long epochMillis) {
+  /** The map is read last, since no row can be of a later level than that. */
+  private CompletableFuture<Taken> read(
+      BackupFile.Head head, long version, Times times, PartWriter parts) {
     Optional<Point> before = last;
     SpaceSpec spec = head.spec();
-    int replicas = client.knownMap().orElseThrow().replicasOf(spec.id());
-    var parts = new PartWriter(archive, nextNumber, client.random.nextLong(), options.partBytes);
     return readInto(parts, new State(version, List.of()), before.map(Follower::stateOf), STEP_WIDTH)
-        .thenApplyAsync(
-            read -> {
-              Point.Rows rows = parts.rows();
-              var point =
-                  new Point(
-                      nextNumber,
-                      epochMillis,
-                      head.cluster(),
-                      spec,
-                      replicas,
-                      version,
-                      read.stamps(),
-                      before.isEmpty() ? OptionalLong.empty() : OptionalLong.of(before.get().id()),
-                      before.filter(it -> it.spec().program().equals(spec.program())).isPresent()
-                          ? Optional.empty()
-                          : Optional.of(head.jar()),
-                      pins.firstHolder,
-                      weight + rows.bytes() + STEP_WEIGHT,
-                      before.map(Point::newestWithParts).orElse(-1L),
-                      rows);
-              boolean isAlike =
-                  before
-                      .filter(it ->
-                          it.spec().revision() == spec.revision() && it.replicas() == replicas)
-                      .isPresent();
-              return new Taken(point, isAlike && read.isIdle() && rows.parts().isEmpty());
-            },
-            client.network);
+        .thenCompose(read ->
+            client
+                .map(MAP_PATIENCE)
+                .handleAsync(
+                    (_, _) -> {
+                      Point point = pointOf(head, version, times, read.stamps(), parts.rows());
+                      boolean isAlike =
+                          before
+                              .filter(it -> it.spec().revision() == spec.revision())
+                              .filter(it -> it.replicas() == point.replicas())
+                              .isPresent();
+                      return new Taken(
+                          point, isAlike && read.isIdle() && point.rows().parts().isEmpty());
+                    },
+                    client.network));
+  }
+
+  private Point pointOf(
+      BackupFile.Head head, long version, Times times, List<Long> stamps, Point.Rows rows) {
+    SpaceSpec spec = head.spec();
+    ClusterMap map = client.knownMap().orElseThrow();
+    boolean hasLaterFields = map.level().has(FormatChange.DATED_POINTS);
+    return new Point(
+        nextNumber,
+        times.closedMillis,
+        head.cluster(),
+        spec,
+        map.replicasOf(spec.id()),
+        version,
+        stamps,
+        last.isEmpty() ? OptionalLong.empty() : OptionalLong.of(last.get().id()),
+        last.filter(it -> it.spec().program().equals(spec.program())).isPresent()
+            ? Optional.empty()
+            : Optional.of(head.jar()),
+        pins.firstHolder,
+        weight + rows.bytes() + Point.STEP_WEIGHT,
+        last.map(Point::newestWithParts).orElse(-1L),
+        rows,
+        hasLaterFields ? times.askedMillis : 0,
+        hasLaterFields ? Optional.of(map.level()) : Optional.empty());
   }
 
   private static State stateOf(Point point) {
@@ -342,18 +417,36 @@ public final class Follower {
     return onLoop(
         insist(() -> archive.commit(point)),
         isOwn -> {
-          if (!isOwn) {
-            throw new Refused(
-                Reason.INVALID,
-                "another follower is writing to " + archive + ", so this one stops");
-          }
+          if (!isOwn) return overtaken();
+          mayMeetLatePut = false;
           nextNumber++;
           lastMillis = point.epochMillis();
           weight = point.weight();
           last = Optional.of(point);
-          if (!point.isWhole()) return completedFuture(point);
-          return onLoop(
-              insist(() -> archive.addBase(point)), _ -> completedFuture(noteBase(point)));
+          return (point.isWhole() ? saveBase(point) : completedFuture(point))
+              .thenApply(_ -> {
+                upkeep.saved(point);
+                return point;
+              });
+        });
+  }
+
+  private CompletableFuture<Point> overtaken() {
+    if (!mayMeetLatePut) {
+      throw new Refused(
+          Reason.INVALID, "another follower is writing to " + archive + ", so this one stops");
+    }
+    mayMeetLatePut = false;
+    return onLoop(
+        insist(() -> Tip.of(archive, listener::setback)),
+        tip -> {
+          requireFit(
+              client.knownMap().orElseThrow(),
+              Objects.requireNonNull(program).spec(),
+              archive,
+              tip);
+          goOnFrom(tip);
+          throw new Overtaken();
         });
   }
 
@@ -369,25 +462,30 @@ public final class Follower {
             client.network);
   }
 
-  private Point noteBase(Point added) {
-    if (base.filter(it -> it.number() > added.number()).isEmpty()) base = Optional.of(added);
-    listener.addedBase(added);
-    return added;
+  private CompletableFuture<Point> saveBase(Point whole) {
+    return onLoop(
+        insist(() -> archive.addBase(whole)),
+        _ -> {
+          upkeep.addedBase(whole);
+          listener.addedBase(whole);
+          return completedFuture(whole);
+        });
   }
 
-  /** Starts at most one job beside the steps: a new base, or else a look at the target. */
-  private void keepUp(Point point) {
-    if (isKeepingUp) return;
-    long nowMillis = open.partitions.millis();
-    // However short the time between two looks, a base gets its turn.
-    hasJustLooked = !hasJustLooked && nowMillis >= upkeepDueMillis;
-    if (hasJustLooked) {
-      upkeepDueMillis = nowMillis + Math.min(UPKEEP_MILLIS, options.keep.toMillis() / 2);
-      beside(() -> inspect(point));
-    } else if (base.filter(it -> !isOutgrown(it, point)).isEmpty()
-        && nowMillis >= baseRetryMillis) {
-      beside(() -> addBase(point));
+  private void addBaseIfDue(Point point) {
+    if (clock.steadyMillis() < baseRetryMillis
+        || !upkeep.lacksBase(old -> !isOutgrown(old, point))) {
+      return;
     }
+    baseRetryMillis = Long.MAX_VALUE;
+    var _ =
+        attempt(point.number(), parts -> addBase(point, parts))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  baseRetryMillis = clock.steadyMillis() + (failure == null ? 0 : upkeep.gapMillis);
+                  if (failure != null) report(failure);
+                },
+                client.network);
   }
 
   private boolean isOutgrown(Point old, Point point) {
@@ -395,53 +493,13 @@ public final class Follower {
         || point.epochMillis() - old.epochMillis() > options.keep.toMillis() / 2;
   }
 
-  private void beside(Supplier<CompletableFuture<?>> job) {
-    isKeepingUp = true;
-    var _ =
-        job.get()
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  isKeepingUp = false;
-                  if (failure != null) {
-                    baseRetryMillis = open.partitions.millis() + UPKEEP_MILLIS;
-                    report(failure);
-                  }
-                },
-                client.network);
-  }
-
-  private CompletableFuture<?> addBase(Point point) {
+  private CompletableFuture<Point> addBase(Point point, PartWriter parts) {
     byte[] jar = Objects.requireNonNull(program).jar();
-    var parts =
-        new PartWriter(archive, point.number(), client.random.nextLong(), options.partBytes);
     return Export.pinning(
             open,
             point.version(),
             () -> readInto(parts, stateOf(point), Optional.empty(), BASE_WIDTH))
-        .thenApply(_ -> point.asBase(jar, parts.rows()))
-        .thenCompose(whole ->
-            onLoop(insist(() -> archive.addBase(whole)), _ -> completedFuture(noteBase(whole))));
-  }
-
-  /** Nothing is deleted while the newest point cannot be restored. */
-  private CompletableFuture<?> inspect(Point point) {
-    FileJob<Optional<Point>> job =
-        () -> {
-          try {
-            Point found = upkeep.baseOf(point);
-            upkeep.deleteOld(point);
-            return Optional.of(found);
-          } catch (DamageException e) {
-            listener.setback(e.getMessage() + ", so a new base is saved");
-            return Optional.empty();
-          }
-        };
-    return FileJob.on(files, job)
-        .thenAcceptAsync(
-            found -> {
-              if (base.filter(it -> it.number() > point.number()).isEmpty()) base = found;
-            },
-            client.network);
+        .thenCompose(_ -> saveBase(point.asBase(jar, parts.rows())));
   }
 
   private <T, R> CompletableFuture<R> onLoop(

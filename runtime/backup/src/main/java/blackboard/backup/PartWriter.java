@@ -55,7 +55,7 @@ final class PartWriter {
     try {
       for (String name : rows().parts()) archive.deletePart(name);
     } catch (IOException _) {
-      // They go with the points of their time.
+      // A later sweep finds them.
     }
   }
 }

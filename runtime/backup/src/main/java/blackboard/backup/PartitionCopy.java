@@ -4,7 +4,6 @@ import blackboard.client.backup.BackupFile;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.snapshot.Exports;
 import blackboard.core.store.Row;
-import blackboard.core.store.RowChanges;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Memos;
 import blackboard.core.verbs.Search;
@@ -14,7 +13,6 @@ import blackboard.wire.space.Memo;
 import blackboard.wire.space.Position;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,16 +27,14 @@ import java.util.Set;
 final class PartitionCopy implements Iterator<BackupFile.Part> {
   private static final int PART_BYTES = 2 << 20;
   private static final int MOST_ROWS = 30_000;
-  private static final Position START =
-      new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
 
-  private final int partition;
+  private final HeldPartition held;
   private final ArrayDeque<BackupFile.Part> ready = new ArrayDeque<>();
 
   /** The trees that have yet to be compared. The position is in the first. */
   private final ArrayDeque<Integer> trees = new ArrayDeque<>();
 
-  private Position from = START;
+  private Position from = HeldPartition.START;
 
   /** Tuples that were on their way, whose numbers depend on the state. */
   private final Set<Content.Place> late = new LinkedHashSet<>();
@@ -46,18 +42,14 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
   /** Replies to writes that wait for a later run. */
   private final Set<Position> early = new LinkedHashSet<>();
 
-  private Store sent = new Store();
-  private Store state = sent;
   private long version;
 
-  PartitionCopy(int partition) {
-    this.partition = partition;
+  PartitionCopy(HeldPartition held) {
+    this.held = held;
   }
 
-  /** Comes once all earlier parts have been taken. */
-  void moveTo(Point point, Store next) {
-    sent = state;
-    state = next.fork();
+  /** Comes once all earlier parts have been taken, and the held rows are those of the point. */
+  void moveTo(Point point) {
     version = point.version();
     for (int type : point.types()) {
       trees.addAll(List.of(Trees.tuples(type), Trees.parked(type), Trees.arrived(type)));
@@ -67,11 +59,11 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
 
   /** What was held back, and all else that the last state has. */
   List<Iterator<BackupFile.Part>> rest(Point point) {
-    Exports exports = Exports.of(state);
+    Exports exports = Exports.of(held.rows());
     List<Content> tuples = late.stream().flatMap(it -> exports.storedAt(it).stream()).toList();
     return List.of(
         List.<BackupFile.Part>of(new BackupFile.Contents(tuples)).iterator(),
-        PartitionExport.ofRest(point, partition, state));
+        PartitionExport.ofRest(point, held.number, held.rows()));
   }
 
   @Override
@@ -82,7 +74,7 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
       if (tree == Trees.SESSIONS) addMemos(changed);
       else addTuples(tree, changed);
     }
-    if (trees.isEmpty()) sent = state;
+    if (trees.isEmpty()) held.noteSent();
     return !ready.isEmpty();
   }
 
@@ -95,43 +87,38 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
     List<Position> changed = new ArrayList<>();
     long[] bytes = {0};
     boolean hasEnded =
-        RowChanges.visit(
-            sent,
-            state,
-            tree,
-            from.key().high(),
-            from.key().low(),
-            from.row(),
-            change -> {
-              from = Search.position(change.row());
-              if (changed.size() >= MOST_ROWS || bytes[0] >= PART_BYTES) return false;
-              bytes[0] +=
-                  change.kind() == RowChanges.Kind.PATCHED
-                      ? lengthAt(tree, from)
-                      : change.row().bytes().length;
-              return changed.add(from);
-            });
+        held.changed()
+            .scan(
+                tree,
+                from.key().high(),
+                from.key().low(),
+                from.row(),
+                row -> {
+                  from = Search.position(row);
+                  if (changed.size() >= MOST_ROWS || bytes[0] >= PART_BYTES) return false;
+                  bytes[0] += lengthAt(tree, from);
+                  return changed.add(from);
+                });
     if (hasEnded) {
       trees.remove();
-      from = START;
+      from = HeldPartition.START;
     }
     return changed;
   }
 
   private int lengthAt(int tree, Position at) {
-    return rowAt(state, tree, at).map(it -> it.bytes().length).orElse(0);
+    return rowAt(tree, at).map(it -> it.bytes().length).orElse(0);
   }
 
   private void addTuples(int tree, List<Position> changed) {
     int type = Trees.typeOf(tree);
-    Exports exports = Exports.of(state);
+    Exports exports = Exports.of(held.rows());
     List<Content.Place> removals = new ArrayList<>();
     List<Content> contents = new ArrayList<>();
     for (Position at : changed) {
-      if (tree != Trees.tuples(type) && hasChanged(Trees.tuples(type), at)) continue;
+      if (tree != Trees.tuples(type) && held.hasChanged(Trees.tuples(type), at)) continue;
       var place = new Content.Place(type, at);
-      if (!late.remove(place) && rowAt(sent, Trees.tuples(type), at).isPresent())
-        removals.add(place);
+      if (!late.remove(place) && held.had(Trees.tuples(type), at)) removals.add(place);
       exports
           .storedAt(place)
           .ifPresent(it -> {
@@ -143,20 +130,15 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
     if (!contents.isEmpty()) ready.add(new BackupFile.Contents(contents));
   }
 
-  private boolean hasChanged(int tree, Position at) {
-    return !Arrays.equals(
-        rowAt(sent, tree, at).map(Row::bytes).orElse(null),
-        rowAt(state, tree, at).map(Row::bytes).orElse(null));
-  }
-
   /** The space forgets them by their age, as the original does, so none is removed. */
   private void addMemos(List<Position> changed) {
     Set<Position> all = new LinkedHashSet<>(early);
     all.addAll(changed);
     early.clear();
     List<Memo> memos = new ArrayList<>();
+    Store state = held.rows();
     for (Position at : all) {
-      rowAt(state, Trees.SESSIONS, at)
+      rowAt(Trees.SESSIONS, at)
           .ifPresent(row ->
               Memos.ofCall(row, state, version)
                   .ifPresentOrElse(
@@ -164,12 +146,12 @@ final class PartitionCopy implements Iterator<BackupFile.Part> {
                       () ->
                           Memos.ofCall(row, state, Long.MAX_VALUE).ifPresent(_ -> early.add(at))));
     }
-    if (!memos.isEmpty()) ready.add(new BackupFile.Memos(partition, memos));
+    if (!memos.isEmpty()) ready.add(new BackupFile.Memos(held.number, memos));
   }
 
-  private static Optional<Row> rowAt(Store store, int tree, Position at) {
+  private Optional<Row> rowAt(int tree, Position at) {
     Key key = at.key();
-    return Optional.ofNullable(store.get(tree, key.high(), key.low(), at.row()))
+    return Optional.ofNullable(held.rows().get(tree, key.high(), key.low(), at.row()))
         .map(bytes -> new Row(key.high(), key.low(), at.row(), bytes));
   }
 }

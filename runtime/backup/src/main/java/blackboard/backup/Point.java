@@ -6,6 +6,7 @@ import blackboard.core.progress.Balance;
 import blackboard.core.snapshot.Differences;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Instant;
@@ -17,13 +18,15 @@ import java.util.OptionalLong;
  * One saved state of a space, and how to reach it: from the point before, or from nothing.
  *
  * @param epochMillis when its version had closed, so that it holds nothing from after then. It
- *     rises with the number.
+ *     rises with the number, except at a whole point after one that a wrong clock has dated.
  * @param stamps by partition, which of its replicas' states was read
  * @param since the {@link #id} of the point before, unless this one is whole
  * @param jar the program's, if the point is whole or the one before had another program
  * @param holder the first of the two holders of the follower's pins
  * @param weight what it would take to replay every step so far, in bytes
  * @param lastWithParts the number of the latest step before this one that has parts, or -1
+ * @param askedMillis when its version was asked for, so that it holds all from before then, or 0
+ * @param laterLevel its cluster's level, if that was above 7
  */
 @Since(7)
 public record Point(
@@ -39,7 +42,17 @@ public record Point(
     long holder,
     long weight,
     long lastWithParts,
-    Rows rows) {
+    Rows rows,
+    @Since(8) long askedMillis,
+    @Since(8) Optional<FormatLevel> laterLevel) {
+  /** A step costs a restore about as much as so many bytes of rows, however few it has. */
+  static final int STEP_WEIGHT = 64 << 10;
+
+  /** Two times that are so close are given as one. */
+  private static final long SAME_TIME_MILLIS = 1000;
+
+  private static final FormatLevel FIRST_LEVEL = new FormatLevel(7);
+
   /** Some of a partition's differences, as its replica gave them. */
   @Since(7)
   public record Page(int partition, byte[] rows) {}
@@ -52,8 +65,33 @@ public record Point(
   @Since(7)
   public record Rows(List<String> parts, List<Page> rest, long bytes) {}
 
+  /** The earliest instant for which a restore chooses it. */
   public Instant instant() {
     return Instant.ofEpochMilli(epochMillis);
+  }
+
+  /**
+   * The time to show. The state has every write that was acknowledged over a second before it. If
+   * its version closed promptly this is its {@link #instant}, so that a restore can name it.
+   */
+  public Instant at() {
+    long complete = completeMillis();
+    return epochMillis - complete <= SAME_TIME_MILLIS ? instant() : Instant.ofEpochMilli(complete);
+  }
+
+  /** It has every write that was acknowledged before this, as far as its file says. */
+  long completeMillis() {
+    return askedMillis == 0 ? epochMillis : askedMillis;
+  }
+
+  /** The least level of a cluster that may hold its rows. */
+  FormatLevel level() {
+    return laterLevel.orElse(FIRST_LEVEL);
+  }
+
+  /** The bytes of rows in the steps after an earlier point, up to this one. */
+  long bytesSince(Point earlier) {
+    return weight - earlier.weight - (number - earlier.number) * STEP_WEIGHT;
   }
 
   /** The same for a step and for the base that has its state. */
@@ -96,6 +134,15 @@ public record Point(
 
   /** This state from nothing. */
   Point asBase(byte[] itsJar, Rows all) {
+    return asWhole(Optional.of(itsJar), all);
+  }
+
+  /** A base without what takes room. */
+  Point outline() {
+    return asWhole(Optional.empty(), new Rows(rows.parts, List.of(), rows.bytes));
+  }
+
+  private Point asWhole(Optional<byte[]> itsJar, Rows all) {
     return new Point(
         number,
         epochMillis,
@@ -105,11 +152,13 @@ public record Point(
         version,
         stamps,
         OptionalLong.empty(),
-        Optional.of(itsJar),
+        itsJar,
         holder,
         weight,
         lastWithParts,
-        all);
+        all,
+        askedMillis,
+        laterLevel);
   }
 
   BackupFile.Head head(byte[] itsJar) {

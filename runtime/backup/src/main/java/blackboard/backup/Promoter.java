@@ -21,23 +21,25 @@ import java.util.concurrent.CompletableFuture;
 public final class Promoter {
   private static final long POLL_MILLIS = 50;
 
-  /** A standby that begins anew has no space for a moment. */
-  private static final long ABSENCE_MILLIS = 5000;
+  /** A standby that was started just now has yet to claim its name. */
+  private static final long START_MILLIS = 10_000;
 
   private final ClientContext client;
   private final String name;
   private final Promotion how;
-  private final long endNanos;
-  private long absentMillis;
+  private final long startNanos;
+  private final long patienceMillis;
+  private boolean hasSeenStandby;
 
   private Promoter(ClientContext client, String name, Promotion how, long patienceMillis) {
     this.client = client;
     this.name = name;
     this.how = how;
-    endNanos = client.network.nanos() + patienceMillis * 1_000_000;
+    this.patienceMillis = patienceMillis;
+    startNanos = client.network.nanos();
   }
 
-  /** It may be repeated, so it also succeeds for a space that serves already. */
+  /** It may be repeated, so it also succeeds for a space that was promoted before. */
   public static CompletableFuture<SpaceSpec> promote(
       ClientContext client, String name, Promotion how, long patienceMillis) {
     return new Promoter(client, name, how, patienceMillis).look();
@@ -49,20 +51,33 @@ public final class Promoter {
 
   private CompletableFuture<SpaceSpec> goOnFrom(ClusterMap map) {
     Optional<ClusterMap.Space> whole = map.space(name);
-    if (whole.isPresent()) return client.awaitSwitch(whole.get().spec());
-    Optional<ClusterMap.Space> hidden =
-        map.spaces().stream().filter(it -> it.spec().finalName().equals(name)).findAny();
-    absentMillis = hidden.isPresent() ? 0 : absentMillis + POLL_MILLIS;
-    if (absentMillis > ABSENCE_MILLIS) {
+    if (whole.isPresent()) {
+      if (whole.get().promotion() == Promotion.NONE) {
+        throw new Refused(
+            Reason.INVALID,
+            "the space %s was deployed or restored here, and is no standby; drop it, and start the standby again"
+                .formatted(name));
+      }
+      return client.awaitSwitch(whole.get().spec());
+    }
+    Optional<ClusterMap.Space> hidden = map.restoring(name);
+    hasSeenStandby |= hidden.isPresent();
+    long spentMillis = (client.network.nanos() - startNanos) / 1_000_000;
+    if (hidden.isEmpty()
+        && (spentMillis > patienceMillis || (!hasSeenStandby && spentMillis > START_MILLIS))) {
       throw new Refused(
           Reason.NOT_FOUND,
           "no standby of %s is running; use 'blackboard restore' on its target".formatted(name));
     }
-    if (client.network.nanos() - endNanos > 0) {
+    if (spentMillis > patienceMillis) {
       throw new Unknown(
           Reason.UNAVAILABLE,
-          "%s is not promoted yet, and will be as soon as its standby can; see what that says. If its target is lost, promote with --force"
-              .formatted(name));
+          "%s is not promoted yet, and will be as soon as its standby can; see what that says%s"
+              .formatted(
+                  name,
+                  how == Promotion.AS_IT_IS
+                      ? ""
+                      : ". If its target is lost, promote with --force"));
     }
     return hidden
         .filter(it -> it.promotion() != how)

@@ -6,7 +6,9 @@ import blackboard.client.context.OpenSpace;
 import blackboard.wire.FormatLevel;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Optional;
@@ -20,6 +22,8 @@ import java.util.function.Consumer;
  * partition's store in turn, and exports that with the code that a node would use.
  */
 public final class Replay implements BackupSource, Closeable {
+  private static final Duration CLOCKS_DIFFER = Duration.ofSeconds(5);
+
   private final Spool spool;
   private final Point point;
   private final byte[] jar;
@@ -52,8 +56,25 @@ public final class Replay implements BackupSource, Closeable {
     }
   }
 
-  public Instant instant() {
-    return point.instant();
+  /**
+   * Refuses an instant that has not come, which is most likely a local time. It would give the
+   * newest state, with whatever the restore was to undo. The target may show the clock to be slow.
+   */
+  public static void requirePast(Target target, Instant at, Instant now) throws IOException {
+    Instant sure = at.minus(CLOCKS_DIFFER);
+    if (sure.isAfter(now)
+        && Tip.of(new Archive(target), _ -> {})
+            .newest()
+            .filter(it -> sure.isAfter(it.instant()))
+            .isPresent()) {
+      throw new IOException(
+          "%s is in the future, since it is now %s; give a local time its offset, or leave --at out for the newest state"
+              .formatted(at, now.truncatedTo(ChronoUnit.SECONDS)));
+    }
+  }
+
+  public Point point() {
+    return point;
   }
 
   @Override
@@ -63,7 +84,7 @@ public final class Replay implements BackupSource, Closeable {
 
   @Override
   public FormatLevel level() {
-    return Archive.LEVEL;
+    return point.level();
   }
 
   @Override

@@ -28,7 +28,7 @@ public interface Target extends Closeable {
   }
 
   static boolean isRemote(String address) {
-    return address.matches("(?s)\\p{Alpha}\\p{Alnum}*://.*");
+    return address.matches("(?s)(\\p{Alpha}\\p{Alnum}*://|(?i:s3):).*");
   }
 
   /** Saves a whole file for good. If one has this name already, it stays, and this gives false. */

@@ -1,83 +1,133 @@
 package blackboard.backup;
 
-import java.io.IOException;
-import java.util.List;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.wire.Network;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Checks that a target still leads to its newest point, and deletes what is no longer wanted. */
+/**
+ * A follower's duties beside saving: to find out whether its target still leads to the newest
+ * point, and to prune it. A full target needs both most when nothing can be saved. On the loop
+ * thread.
+ */
 final class Upkeep {
-  /** A step's parts, and the step before it that has any. */
-  private record Link(List<String> parts, long earlier) {}
+  private static final long LONGEST_GAP_MILLIS = 60_000;
+  private static final long SHORTEST_GAP_MILLIS = 100;
 
-  private final Archive archive;
+  /** A target, and the threads that may wait for it. */
+  record Files(Archive archive, Attempts attempts, Executor threads) {}
+
+  /** A base that leads to a point, or else what is wrong. */
+  private record Finding(Optional<Point> base, String damage) {}
+
+  /** The time between two rounds of a duty. */
+  final long gapMillis;
+
+  private final Network network;
+  private final Files files;
+  private final NodesClock clock;
   private final long keepMillis;
+  private final Consumer<String> setbacks;
+  private final Chains chains;
+  private final Pruner pruner;
+  private final Duty inspecting;
+  private final Duty pruning;
 
-  /** By number, so that no step is read twice. */
-  private final TreeMap<Long, Link> links = new TreeMap<>();
+  private Optional<Point> newest = Optional.empty();
+  private long nextNumber;
 
-  Upkeep(Archive archive, long keepMillis) {
-    this.archive = archive;
+  /** The base from which the steps lead to the newest point, as far as is known. */
+  private Optional<Point> base = Optional.empty();
+
+  private boolean knowsBase;
+  private long addedBases;
+
+  Upkeep(
+      Network network,
+      Files files,
+      NodesClock clock,
+      long keepMillis,
+      Consumer<String> setbacks,
+      Consumer<Throwable> failures,
+      CompletableFuture<?> end) {
+    this.network = network;
+    this.files = files;
+    this.clock = clock;
     this.keepMillis = keepMillis;
+    this.setbacks = setbacks;
+    chains = new Chains(files.archive);
+    pruner = new Pruner(files.archive, keepMillis);
+    gapMillis = Math.clamp(keepMillis / 4, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+    inspecting = new Duty(network, gapMillis, this::inspect, failures, end);
+    pruning = new Duty(network, gapMillis, this::prune, failures, end);
   }
 
-  /**
-   * The newest base, if it can be read and nothing is missing from there to a point. Rows are not
-   * read, since that would cost as much as a restore.
-   */
-  Point baseOf(Point last) throws IOException {
-    Archive.Base named =
-        newest(archive.bases().stream().filter(it -> it.number() <= last.number()).toList())
-            .orElseThrow(() -> new DamageException(archive + " has no base"));
-    Point base = archive.base(named);
-    Set<String> parts = Set.copyOf(archive.partsFrom(base.number()));
-    requireAll(base.rows().parts(), parts);
-    links.headMap(base.number(), true).clear();
-    for (long step = last.newestWithParts(); step > base.number(); step = linkOf(step).earlier) {
-      requireAll(linkOf(step).parts, parts);
-    }
-    List<Long> steps = archive.stepsAfter(base.number());
-    for (int i = 0; base.number() + i < last.number(); i++) {
-      if (i == steps.size() || steps.get(i) != base.number() + i + 1) {
-        throw new DamageException(archive.pathOfStep(base.number() + i + 1) + " is missing");
-      }
-    }
-    return base;
+  void begin(Tip tip) {
+    newest = tip.newest();
+    nextNumber = tip.nextNumber();
+    inspecting.hurry();
+    pruning.hurry();
   }
 
-  private Link linkOf(long number) throws IOException {
-    Link link = links.get(number);
-    if (link == null) {
-      Point step = archive.step(number);
-      link = new Link(step.rows().parts(), step.lastWithParts());
-      links.put(number, link);
-    }
-    return link;
+  /** A whole point comes after its base. */
+  void saved(Point point) {
+    newest = Optional.of(point);
+    nextNumber = point.number() + 1;
+    if (!knowsBase) inspecting.hurry();
+    else if (point.isWhole()) pruning.hurry();
   }
 
-  private void requireAll(List<String> wanted, Set<String> parts) throws DamageException {
-    for (String name : wanted) {
-      if (!parts.contains(name))
-        throw new DamageException(archive.pathOfPart(name) + " is missing");
-    }
+  void addedBase(Point added) {
+    if (base.filter(it -> it.number() > added.number()).isEmpty()) base = Optional.of(added);
+    knowsBase = true;
+    addedBases++;
+    pruning.hurry();
   }
 
-  /** It counts back from the newest point and not from now, so an outage deletes nothing. */
-  void deleteOld(Point last) throws IOException {
-    List<Archive.Base> bases = archive.bases();
-    Optional<Archive.Base> oldestKept =
-        newest(
-            bases.stream()
-                .filter(it -> it.number() <= last.number())
-                .filter(it -> last.epochMillis() - it.epochMillis() >= keepMillis)
-                .toList());
-    if (oldestKept.isPresent() && !oldestKept.get().equals(bases.getFirst())) {
-      archive.deleteBefore(oldestKept.get().number());
-    }
+  boolean lacksBase(Predicate<Point> isGoodEnough) {
+    return knowsBase && base.filter(isGoodEnough).isEmpty();
   }
 
-  private static Optional<Archive.Base> newest(List<Archive.Base> bases) {
-    return bases.isEmpty() ? Optional.empty() : Optional.of(bases.getLast());
+  private CompletableFuture<Boolean> inspect() {
+    if (newest.isEmpty()) return completedFuture(true);
+    Point point = newest.get();
+    long basesBefore = addedBases;
+    FileJob<Finding> job =
+        () -> {
+          try {
+            return new Finding(Optional.of(chains.baseOf(point)), "");
+          } catch (DamageException e) {
+            return new Finding(Optional.empty(), String.valueOf(e.getMessage()));
+          }
+        };
+    return FileJob.on(files.threads, job)
+        .thenApplyAsync(
+            found -> {
+              if (addedBases > basesBefore) return true;
+              base = found.base;
+              knowsBase = true;
+              if (base.isEmpty()) setbacks.accept(found.damage + ", so a new base is saved");
+              return true;
+            },
+            network);
+  }
+
+  private CompletableFuture<Boolean> prune() {
+    Optional<Point> point = newest;
+    long committedBelow = nextNumber;
+    long steadyMillis = clock.steadyMillis();
+    long nowMillis = clock.epochMillis();
+    long earliestMillis = clock.earliestMillis(keepMillis / 2);
+    return FileJob.on(
+        files.threads,
+        () -> {
+          if (point.isPresent()) pruner.prune(point.get(), earliestMillis, nowMillis);
+          files.attempts.sweep(committedBelow, steadyMillis);
+          return true;
+        });
   }
 }

@@ -9,8 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps the versions of the last point and of the next at every replica. Points take turns with two
- * holders, so each pin ends the one that is no longer needed, also an earlier follower's. On the
- * loop thread.
+ * holders, so each pin ends the one that is no longer needed. On the loop thread.
  */
 final class VersionPins {
   /** Enough for a follower to restart. A node would sync a pin of a minute to its disk. */
@@ -23,6 +22,11 @@ final class VersionPins {
   VersionPins(OpenSpace open, long firstHolder) {
     this.open = open;
     this.firstHolder = firstHolder;
+  }
+
+  /** The last follower's pins stay, since it may have made one for a step that has yet to land. */
+  static long firstHolderAfter(Point newest) {
+    return newest.holder() ^ 2;
   }
 
   CompletableFuture<?> keep(long point, long version) {

@@ -20,6 +20,9 @@ public enum FormatChange {
   /** A restore may shut a dropped space's tokens out although its caller's is one of them. */
   SHUTTING_OUT_TOKENS(8),
 
+  /** A continuous backup's point says when its version was asked for, and names its level. */
+  DATED_POINTS(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

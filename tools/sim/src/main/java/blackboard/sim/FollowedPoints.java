@@ -44,6 +44,8 @@ final class FollowedPoints implements Follower.Listener {
   /** How often the follower has found or brought the target up to date. */
   int turns;
 
+  long resumedNanos;
+
   private final World world;
   private final SimCluster cluster;
   private final List<Truth> truths = new ArrayList<>();
@@ -66,6 +68,11 @@ final class FollowedPoints implements Follower.Listener {
         // The replicas that it was read from have gone since.
       }
     });
+  }
+
+  @Override
+  public void resumed(long untilNanos) {
+    resumedNanos = untilNanos;
   }
 
   @Override

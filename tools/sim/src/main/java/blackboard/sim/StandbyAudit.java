@@ -44,6 +44,9 @@ final class StandbyAudit {
   private final Backups backups;
   private final CompletableFuture<?> promoted;
 
+  /** From then on the standby must not end before its promotion. */
+  private boolean hasStarted;
+
   StandbyAudit(World world, SimClients clients, SimTarget target) {
     this.world = world;
     this.clients = clients;
@@ -71,10 +74,15 @@ final class StandbyAudit {
             wishes,
             clients.process,
             Runnable::run,
-            _ -> world.coverage().count("backups: points sent to a standby")),
+            (_, _) -> {
+              hasStarted = true;
+              world.coverage().count("backups: points sent to a standby");
+            }),
         _ -> completedFuture(true),
         failure ->
-            Session.isPassing(failure) || Futures.cause(failure) instanceof UncheckedIOException
+            !hasStarted
+                    && (Session.isPassing(failure)
+                        || Futures.cause(failure) instanceof UncheckedIOException)
                 ? clients
                     .sleep(200)
                     .thenCompose(_ -> clients.insist(clients.operator()::currentMap))

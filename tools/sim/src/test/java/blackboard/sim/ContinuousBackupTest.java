@@ -5,30 +5,21 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.api.Program;
-import blackboard.api.Rules;
 import blackboard.backup.Follower;
 import blackboard.backup.Point;
-import blackboard.backup.Promoter;
 import blackboard.backup.Replay;
-import blackboard.backup.Standby;
 import blackboard.client.AsyncSpace;
-import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.Restore;
 import blackboard.client.deploy.Dropping;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.snapshot.Differences;
 import blackboard.core.store.Store;
-import blackboard.wire.control.Promotion;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,126 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A followed space can be had again as it was at any instant, or the restore says why not. */
-class ContinuousBackupTest {
-  record Account(long id, long cents) {}
-
-  record Debit(long from, long to) {}
-
-  record Credit(long to) {}
-
-  record Receipt(long id) {}
-
-  record Alarm(long id) {}
-
-  /** A cent is in an account, or on its way in a credit. */
-  record Ledger(boolean inRuns, boolean hasAlarms) implements Program {
-    @Override
-    public void define(Rules rules) {
-      if (inRuns) rules.inRuns();
-      var ids = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, ids, Account::id);
-      var credits = rules.bag(Credit.class, ids, Credit::to);
-      var receipts = rules.bag(Receipt.class, ids, Receipt::id);
-      rules
-          .rule("debit", rules.bag(Debit.class, ids, Debit::from))
-          .with(accounts.existing(Debit::from))
-          .fire((debit, from, out) -> {
-            from.set(new Account(debit.from(), from.get().cents() - 1));
-            out.emit(credits, new Credit(debit.to()));
-            out.emit(receipts, new Receipt(debit.to()));
-          });
-      rules
-          .rule("credit", credits)
-          .with(accounts.existing(Credit::to))
-          .fire((credit, to, _) -> to.set(new Account(credit.to(), to.get().cents() + 1)));
-      if (hasAlarms) rules.bag(Alarm.class, ids, Alarm::id).expireAfter(Duration.ofSeconds(100));
-    }
-  }
-
-  private static final int ACCOUNTS = 20;
-  private static final Follower.Options USUAL =
-      new Follower.Options(Duration.ofMillis(500), Duration.ofDays(1));
-
-  private final SimTarget target = new SimTarget();
-  private final List<String> caveats = new ArrayList<>();
-  private Script script;
-  private Client client;
-  private FollowedPoints saved;
-  private int names;
-
-  private void start(boolean inRuns) {
-    script = new Script(4, 3, new Ledger(inRuns, true));
-    client = script.clients.operator();
-    saved = new FollowedPoints(script.world, script.cluster);
-    script.await(
-        script.space.write(
-            LongStream.range(0, ACCOUNTS).mapToObj(id -> new Account(id, 0)).toList()));
-  }
-
-  private CompletableFuture<Follower> starting(Client by, SimTarget to, Follower.Options options) {
-    return Follower.start(by, "test", to, options, script.clients.process, saved);
-  }
-
-  private Follower follow(Follower.Options options) {
-    Follower follower = script.await(starting(client, target, options));
-    catchUp();
-    return follower;
-  }
-
-  private void catchUp() {
-    int turns = saved.turns + 2;
-    assertThat(script.world.timeline().runUntil(() -> saved.turns >= turns, 100 * SECONDS))
-        .isTrue();
-  }
-
-  private void transferFor(long nanos) {
-    for (long spent = 0; spent < nanos; spent += 20 * MILLIS) {
-      Dice dice = script.world.dice();
-      var _ = script.space.write(new Debit(dice.nextInt(ACCOUNTS), dice.nextInt(ACCOUNTS)));
-      script.runFor(20 * MILLIS);
-    }
-  }
-
-  private Replay replay(Optional<Instant> at) throws IOException {
-    return Replay.of(target, at, Runnable::run, caveats::add);
-  }
-
-  private AsyncSpace restore(Optional<Instant> at) throws IOException {
-    String name = "copy" + names++;
-    try (Replay replay = replay(at)) {
-      script.await(
-          Restore.from(
-              client,
-              replay,
-              new Restore.Wishes(Optional.of(name), OptionalInt.of(2), OptionalInt.empty())));
-    }
-    return script.await(client.space(name));
-  }
-
-  private long count(AsyncSpace space, Class<? extends Record> type) {
-    return script.await(space.count(Match.of(type)));
-  }
-
-  private void assertBalanced(AsyncSpace copy) {
-    assertThat(script.await(copy.await(Duration.ofSeconds(20))).finished()).isTrue();
-    List<Account> accounts = script.await(copy.readAll(Match.of(Account.class)));
-    assertThat(accounts).hasSize(ACCOUNTS);
-    assertThat(accounts.stream().mapToLong(Account::cents).sum()).isZero();
-  }
-
-  private void assertEveryPointIsRight() {
-    assertThat(saved.check(target, 0)).isEqualTo(saved.points.size());
-  }
-
-  private long wholePoints() {
-    return saved.points.stream().filter(it -> it.since().isEmpty()).count();
-  }
-
-  private Throwable failureOf(CompletableFuture<?> call) {
-    assertThat(script.world.timeline().runUntil(call::isDone, 100 * SECONDS)).isTrue();
-    return call.exceptionNow();
-  }
-
+class ContinuousBackupTest extends FollowedLedger {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aKillAMoveAndADeployNeedNoWholePoint(boolean inRuns) throws IOException {
@@ -269,10 +141,7 @@ class ContinuousBackupTest {
     start(false);
     follow(USUAL).ended().complete(true);
     transferFor(SECONDS);
-    for (int i = 0; i < 12; i++) {
-      script.await(script.space.freshVersion());
-      script.runFor(5 * SECONDS);
-    }
+    outlastPins();
     script.cluster.node(2).kill();
     follow(USUAL);
 
@@ -318,7 +187,7 @@ class ContinuousBackupTest {
         assertThatThrownBy(() -> replay(Optional.empty()))
             .hasMessageContainingAll(name, "--at " + good);
         try (Replay replay = replay(Optional.of(good))) {
-          assertThat(replay.instant()).isEqualTo(good);
+          assertThat(replay.point().instant()).isEqualTo(good);
         }
       }
       target.files().put(name, sound);
@@ -411,140 +280,5 @@ class ContinuousBackupTest {
     script.await(script.clients.create("test", new Ledger(false, true), 3, false));
     assertThat(failureOf(starting(client, target, USUAL)))
         .hasMessageContainingAll("another space", saved.points.getLast().instant().toString());
-  }
-
-  private CompletableFuture<Point> standBy(SimTarget from) {
-    var wishes =
-        new Restore.Wishes(
-            Optional.of("standby"),
-            OptionalInt.of(2),
-            OptionalInt.empty(),
-            Optional.empty(),
-            false,
-            caveats::add);
-    return Standby.run(client, from, wishes, script.clients.process, Runnable::run, _ -> {});
-  }
-
-  private CompletableFuture<?> promoting(Promotion how) {
-    return Promoter.promote(client, "standby", how, 10_000);
-  }
-
-  private AsyncSpace promote(Promotion how) {
-    script.await(promoting(how));
-    return script.await(client.space("standby"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStandbyOutlastsADeployAndAKillAndHasKeysTimersAndHigherVersions(boolean inRuns) {
-    start(inRuns);
-    follow(new Follower.Options(Duration.ofMillis(100), Duration.ofDays(1)));
-    var standby = standBy(target);
-    transferFor(SECONDS);
-    var _ = script.deploy(new Ledger(inRuns, false));
-    transferFor(SECONDS);
-    AsyncSpace original = script.deploy(new Ledger(inRuns, true));
-    script.runFor(5 * SECONDS);
-    script.await(original.once("key").write(new Alarm(1)));
-    script.cluster.node(2).kill();
-    transferFor(2 * SECONDS);
-    script.runFor(58 * SECONDS);
-    script.finish();
-    catchUp();
-    assertThat(failureOf(client.space("standby"))).hasMessageContaining("no space standby");
-
-    AsyncSpace copy = promote(Promotion.CAUGHT_UP);
-    assertThat(script.await(standby).number()).isEqualTo(saved.points.getLast().number());
-    assertThat(script.await(copy.readAll(Match.of(Account.class))))
-        .containsExactlyInAnyOrderElementsOf(script.readAll(Account.class));
-    assertThat(count(copy, Receipt.class)).isEqualTo(count(original, Receipt.class));
-    long last = script.await(original.freshVersion()).version();
-    long first = script.await(copy.freshVersion()).version();
-    assertThat(first).isGreaterThan(last);
-    assertThat(copy.spec().mayHaveLostData(last, first)).isFalse();
-    script.await(copy.once("key").write(new Alarm(1)));
-    script.runFor(25 * SECONDS);
-    assertThat(count(copy, Alarm.class)).isOne();
-    script.runFor(20 * SECONDS);
-    assertThat(count(copy, Alarm.class)).isZero();
-  }
-
-  @Test
-  void aStandbyThatIsPromotedInMidTrafficHasNoDebitWithoutItsCredit() {
-    start(false);
-    follow(new Follower.Options(Duration.ofMillis(30), Duration.ofDays(1), 1, 1 << 30));
-    for (int round = 0; round < 8; round++) {
-      var standby = standBy(target);
-      transferFor(2 * SECONDS);
-      var promoted = promoting(Promotion.CAUGHT_UP);
-      long savedBefore = saved.points.getLast().number();
-      while (!promoted.isDone()) transferFor(20 * MILLIS);
-
-      AsyncSpace copy = script.await(client.space("standby"));
-      Point point = script.await(standby);
-      assertThat(point.number()).isGreaterThanOrEqualTo(savedBefore);
-      assertBalanced(copy);
-      script.await(Dropping.of(client, "standby", false));
-    }
-  }
-
-  @Test
-  void aStandbyThatCannotReadItsTargetIsPromotedOnlyByForce() {
-    start(false);
-    follow(USUAL);
-    boolean[] isLost = {false};
-    var _ = standBy(target.failing(() -> isLost[0]));
-    transferFor(SECONDS);
-    script.runFor(5 * SECONDS);
-    isLost[0] = true;
-    transferFor(SECONDS);
-
-    assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("--force");
-    assertThat(caveats).singleElement().asString().contains("the standby stays at");
-    assertThat(count(promote(Promotion.AS_IT_IS), Receipt.class)).isEqualTo(50);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aTargetWithoutABaseServesAStandbyOnlyWhileItHasItsFirstStep(boolean isEmptied) {
-    start(false);
-    Follower follower = follow(USUAL);
-    var _ = standBy(target);
-    transferFor(SECONDS);
-    script.finish();
-    catchUp();
-    follower.ended().complete(true);
-    target.files().keySet().removeIf(name -> isEmptied || name.startsWith("bases/"));
-
-    if (isEmptied) {
-      assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("--force");
-    } else {
-      assertThat(count(promote(Promotion.CAUGHT_UP), Receipt.class)).isEqualTo(50);
-    }
-  }
-
-  @Test
-  void aStandbyWhoseNextStepsHaveBeenDeletedGoesOnFromALaterBase() {
-    start(false);
-    follow(new Follower.Options(Duration.ofMillis(500), Duration.ofSeconds(2)));
-    boolean[] isLost = {false};
-    var _ = standBy(target.failing(() -> isLost[0]));
-    transferFor(2 * SECONDS);
-    isLost[0] = true;
-    transferFor(8 * SECONDS);
-    script.finish();
-    catchUp();
-    isLost[0] = false;
-
-    AsyncSpace copy = promote(Promotion.CAUGHT_UP);
-    assertThat(caveats).anyMatch(it -> it.contains("a later base is read"));
-    assertThat(count(copy, Receipt.class)).isEqualTo(500);
-    assertBalanced(copy);
-  }
-
-  @Test
-  void withoutAStandbyThereIsNothingToPromote() {
-    start(false);
-    assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("no standby");
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.client.backup;
 
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.context.OpenSpace;
 import blackboard.wire.FormatLevel;
 import java.util.OptionalInt;
@@ -23,4 +24,18 @@ public interface BackupSource {
 
   /** The next part for the space that is being filled, and at last the end. It does not block. */
   CompletableFuture<BackupFile.Part> nextFor(OpenSpace space);
+
+  /** Hears of each part's way to the space, before it is asked for the next. */
+  default void sending(CompletableFuture<?> part) {}
+
+  /**
+   * Whether it goes on after a failure. If so, a refused call is repeated, and otherwise the hidden
+   * space stays, to hold the name until another replaces it.
+   */
+  default boolean outlasts(Throwable failure) {
+    return false;
+  }
+
+  /** Hears that a call will be repeated. */
+  default void waitsFor(Refused refusal) {}
 }

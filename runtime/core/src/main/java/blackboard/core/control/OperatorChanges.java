@@ -12,6 +12,7 @@ import blackboard.wire.control.DefaultPartitions;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Promotion;
 import blackboard.wire.control.Roll;
 import blackboard.wire.control.SpentVersions;
 import blackboard.wire.space.SpaceSpec;
@@ -40,16 +41,23 @@ public final class OperatorChanges {
 
   private OperatorChanges() {}
 
-  static Outcome decide(ControlRequest.Change change, Grant caller, MapDraft draft, Loads loads)
+  static Outcome decide(
+      ControlRequest.Change change,
+      Grant caller,
+      MapDraft draft,
+      Loads loads,
+      Unattended unattended)
       throws ControlRefusal {
     return switch (change) {
       case ControlRequest.CreateSpace create -> {
+        var _ = takeName(create.name(), draft, unattended);
         Outcome created = create(create, create.name(), draft, loads);
         if (create.keepsTokens()) TokenChanges.spaceRestored(create.name(), draft);
         else TokenChanges.spaceCreated(create.name(), caller, draft);
         yield created;
       }
-      case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
+      case ControlRequest.StartRestore(var create) ->
+          startRestore(create, draft, loads, unattended);
       case ControlRequest.FinishRestore finish ->
           finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
       case ControlRequest.FinishRenamedRestore finish ->
@@ -263,16 +271,35 @@ public final class OperatorChanges {
   }
 
   private static Outcome startRestore(
-      ControlRequest.CreateSpace create, MapDraft draft, Loads loads) throws ControlRefusal {
+      ControlRequest.CreateSpace create, MapDraft draft, Loads loads, Unattended unattended)
+      throws ControlRefusal {
     refuseIfTaken(create.name(), draft.map());
-    String name = create.name() + SpaceSpec.RESTORING;
-    // A restore that was killed must not keep the next from the room that it needs.
-    for (ClusterMap.Space space : draft.map().spaces()) {
-      if (space.spec().name().equals(name)) {
-        undo(space.spec(), draft);
-      }
+    Promotion asked = takeName(create.name(), draft, unattended);
+    Outcome created = create(create, create.name() + SpaceSpec.RESTORING, draft, loads);
+    if (asked != Promotion.NONE) {
+      draft.edit(new MapDelta.Promote(draft.map().lastSpace(), asked));
     }
-    return create(create, name, draft, loads);
+    return created;
+  }
+
+  /**
+   * A restore or a standby owns its name while it runs. One that was killed must not keep its
+   * successor from the room that it needs. Returns what an operator had asked of that one.
+   */
+  private static Promotion takeName(String name, MapDraft draft, Unattended unattended)
+      throws ControlRefusal {
+    ClusterMap.Space hidden = draft.map().restoring(name).orElse(null);
+    if (hidden == null) {
+      return Promotion.NONE;
+    }
+    if (unattended.isAttended(hidden.spec().id())) {
+      throw new ControlRefusal(
+          Why.NOT_YET,
+          "a standby or a restore is filling a space %s in this cluster; stop that, or use another name"
+              .formatted(name));
+    }
+    undo(hidden.spec(), draft);
+    return hidden.promotion();
   }
 
   private static Outcome finishRestore(int space, MapDraft draft, Consumer<String> settleTokens)

@@ -16,11 +16,18 @@ final class Unattended {
   /** Shorter, since writes wait meanwhile. */
   private static final long HOLD_MILLIS = 10_000;
 
+  /** A few signs of life. After that a restore gives way to whoever wants its name. */
+  private static final long ALIVE_MILLIS = 3000;
+
   /** By space. It counts beats, so that a leader that was itself stalled blames nobody. */
   private final Map<Integer, Long> silentMillis = new TreeMap<>();
 
   void heard(int space) {
     silentMillis.remove(space);
+  }
+
+  boolean isAttended(int space) {
+    return silentMillis.getOrDefault(space, 0L) <= ALIVE_MILLIS;
   }
 
   void beat(MapDraft draft, long beatMillis) {

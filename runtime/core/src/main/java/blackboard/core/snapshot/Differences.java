@@ -69,6 +69,15 @@ public final class Differences {
 
   /** Makes a page's changes in a store that has had all earlier ones. */
   public static void apply(byte[] page, Store store) {
+    apply(page, store, (_, _, _, _) -> {});
+  }
+
+  /** Hears of a row just before it changes. */
+  public interface Witness {
+    void changing(int tree, long high, long low, long row);
+  }
+
+  public static void apply(byte[] page, Store store, Witness witness) {
     var in = new Input(page);
     long high = 0;
     while (in.hasRemaining()) {
@@ -77,6 +86,7 @@ public final class Differences {
       high += in.varLong();
       long low = in.varLong();
       long row = in.varLong();
+      witness.changing(tree, high, low, row);
       switch ((int) (tagged % TAGS)) {
         case PUT -> store.put(tree, high, low, row, in.bytes());
         case PATCH -> store.patch(tree, high, low, row, in.bytes());

@@ -27,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -44,7 +45,14 @@ public final class BackupCommands {
   private static final Executor FILE_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("backup-", 0).daemon().factory());
 
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
   private BackupCommands() {}
+
+  /** For a command that nobody watches. */
+  private static Target openTimed(String place, Consumer<String> notices) throws IOException {
+    return new TimedTarget(Target.open(place), FILE_THREADS, SILENCE, notices);
+  }
 
   /** {@code blackboard backup}. */
   @Command(
@@ -108,16 +116,18 @@ public final class BackupCommands {
 
     private int follow(Following how) throws IOException {
       String space = spaceOption.name();
-      var line = command.commandLine();
-      var report = new FollowerReport(space, line.getOut(), line.getErr());
-      try (var _ = MetricsPort.open(how.metrics, report::metrics);
-          Target target = Target.open(place);
-          Blackboard connection = cluster.connect()) {
-        var options = new Follower.Options(how.every, how.keep);
-        Futures.await(
-            Follower.start(connection.client(), space, target, options, FILE_THREADS, report)
-                .thenCompose(Follower::ended));
-        return 0;
+      try (var out = new Lines(command.commandLine().getOut());
+          var err = new Lines(command.commandLine().getErr())) {
+        var report = new FollowerReport(space, out, err);
+        try (var _ = MetricsPort.open(how.metrics, report::metrics);
+            Target target = openTimed(place, report::setback);
+            Blackboard connection = cluster.connect()) {
+          var options = new Follower.Options(how.every, how.keep);
+          Futures.await(
+              Follower.start(connection.client(), space, target, options, FILE_THREADS, report)
+                  .thenCompose(Follower::ended));
+          return 0;
+        }
       }
     }
   }
@@ -183,7 +193,8 @@ public final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       if (metrics != null && !follows) throw new CommandException("--metrics needs --follow");
-      try (Blackboard connection = cluster.connect()) {
+      try (var err = new Lines(command.commandLine().getErr());
+          Blackboard connection = cluster.connect()) {
         var wishes =
             new Restore.Wishes(
                 name,
@@ -191,7 +202,7 @@ public final class BackupCommands {
                 given(replicas),
                 Optional.ofNullable(keepsTokens),
                 isPaused,
-                command.commandLine().getErr()::println);
+                err::print);
         if (follows) return standBy(connection, wishes);
         if (Target.isRemote(place) || Files.isDirectory(Path.of(place))) {
           return fromTarget(connection, wishes);
@@ -207,44 +218,34 @@ public final class BackupCommands {
     private int standBy(Blackboard connection, Restore.Wishes wishes) throws IOException {
       if (at != null)
         throw new CommandException("a standby has the newest state, so --follow takes no --at");
-      var lag = new StandbyLag(place);
-      try (var _ = MetricsPort.open(metrics, lag::metrics);
-          Target target = Target.open(place)) {
-        Point promoted =
-            Futures.await(
-                Standby.run(
-                    connection.client(),
-                    target,
-                    wishes,
-                    FILE_THREADS,
-                    FILE_THREADS,
-                    sent -> {
-                      lag.sent(sent);
-                      report(command, Held.of(sent, false));
-                    }));
-        return report(command, Held.of(promoted, true));
+      try (var out = new Lines(command.commandLine().getOut())) {
+        var report = new StandbyReport(place, out);
+        try (var _ = MetricsPort.open(metrics, report::metrics);
+            Target target = openTimed(place, wishes.caveats())) {
+          Point promoted =
+              Futures.await(
+                  Standby.run(
+                      connection.client(), target, wishes, FILE_THREADS, FILE_THREADS, report));
+          report.print(promoted, true);
+          return 0;
+        }
       }
     }
 
     private int fromTarget(Blackboard connection, Restore.Wishes wishes) throws IOException {
       Optional<Instant> limit = Optional.ofNullable(at).map(OffsetDateTime::toInstant);
-      try (Target target = Target.open(place);
-          Replay replay = Replay.of(target, limit, FILE_THREADS, wishes.caveats())) {
-        var summary = Futures.await(Restore.from(connection.client(), replay, wishes));
-        ObjectNode json = JsonMapper.shared().valueToTree(summary);
-        return report(command, json.put("at", replay.instant().toString()));
+      try (Target target = Target.open(place)) {
+        if (limit.isPresent()) Replay.requirePast(target, limit.get(), Instant.now());
+        try (Replay replay = Replay.of(target, limit, FILE_THREADS, wishes.caveats())) {
+          var summary = Futures.await(Restore.from(connection.client(), replay, wishes));
+          ObjectNode json = JsonMapper.shared().valueToTree(summary);
+          return report(command, json.put("at", replay.point().at().toString()));
+        }
       }
     }
 
     private static OptionalInt given(@Nullable Integer option) {
       return option == null ? OptionalInt.empty() : OptionalInt.of(option);
-    }
-  }
-
-  /** The original's state that a standby has. */
-  record Held(String at, long version, boolean promoted) {
-    static Held of(Point point, boolean promoted) {
-      return new Held(point.instant().toString(), point.version(), promoted);
     }
   }
 

@@ -4,7 +4,6 @@ import blackboard.backup.Follower;
 import blackboard.backup.Point;
 import blackboard.web.Metrics;
 import io.prometheus.metrics.model.snapshots.Labels;
-import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -19,16 +18,16 @@ final class FollowerReport implements Follower.Listener {
   /**
    * A saved point.
    *
-   * @param lagMillis how far behind the target was just before
+   * @param at the earliest instant for which a restore chooses it
+   * @param lagMillis how far behind the target was just before, or else since the start
    */
   record Line(String at, long version, long bytes, boolean whole, long lagMillis) {}
 
   private final Labels space;
-  private final PrintWriter out;
-  private final PrintWriter err;
-
-  /** Until the first point, the lag counts from the start. */
-  private long coveredNanos = System.nanoTime();
+  private final Lines out;
+  private final Lines err;
+  private final Lag lag = new Lag();
+  private final long startNanos = System.nanoTime();
 
   private String lastSetback = "";
   private long setbackNanos;
@@ -36,7 +35,7 @@ final class FollowerReport implements Follower.Listener {
   private long bases;
   private long setbacks;
 
-  FollowerReport(String space, PrintWriter out, PrintWriter err) {
+  FollowerReport(String space, Lines out, Lines err) {
     this.space = Labels.of("space", space);
     this.out = out;
     this.err = err;
@@ -53,14 +52,23 @@ final class FollowerReport implements Follower.Listener {
                 it.rows().bytes(),
                 it.since().isEmpty(),
                 lagMillis))
-        .ifPresent(line -> out.println(JsonMapper.shared().writeValueAsString(line)));
+        .ifPresent(line -> out.print(JsonMapper.shared().writeValueAsString(line)));
   }
 
   private synchronized long noteCovered(long untilNanos, Optional<Point> step) {
-    long lagMillis = (System.nanoTime() - coveredNanos) / 1_000_000;
-    coveredNanos = untilNanos;
+    double seconds = lag.seconds();
+    long lagMillis =
+        Double.isFinite(seconds)
+            ? (long) (seconds * 1000)
+            : (System.nanoTime() - startNanos) / 1_000_000;
+    lag.covered(untilNanos);
     savedBytes += step.map(it -> it.rows().bytes()).orElse(0L);
     return lagMillis;
+  }
+
+  @Override
+  public void resumed(long untilNanos) {
+    lag.covered(untilNanos);
   }
 
   @Override
@@ -75,23 +83,18 @@ final class FollowerReport implements Follower.Listener {
 
   @Override
   public void setback(String what) {
-    double lagSeconds;
     synchronized (this) {
       setbacks++;
       if (what.equals(lastSetback) && System.nanoTime() - setbackNanos < REPEAT_NANOS) return;
       lastSetback = what;
       setbackNanos = System.nanoTime();
-      lagSeconds = lagSeconds();
     }
-    tell("%s (%.0f s behind)".formatted(what, lagSeconds));
+    double seconds = lag.seconds();
+    tell(Double.isFinite(seconds) ? "%s (%.0f s behind)".formatted(what, seconds) : what);
   }
 
   private void tell(String what) {
-    err.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + what);
-  }
-
-  private double lagSeconds() {
-    return (System.nanoTime() - coveredNanos) / 1e9;
+    err.print(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + what);
   }
 
   synchronized Metrics metrics() {
@@ -100,7 +103,7 @@ final class FollowerReport implements Follower.Listener {
         "blackboard_backup_lag_seconds",
         "The target has every write that is older than this.",
         space,
-        lagSeconds());
+        lag.seconds());
     metrics.counter(
         "blackboard_backup_saved_bytes", "The rows of steps and bases.", space, savedBytes);
     metrics.counter(

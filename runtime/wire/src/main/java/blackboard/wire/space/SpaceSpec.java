@@ -135,6 +135,22 @@ public record SpaceSpec(
     return restoredPauses.filter(it -> !it.isLifted()).isPresent();
   }
 
+  /** All that a copy is made with. It is the same for revisions that only began or ended a hold. */
+  public SpaceSpec settings() {
+    return new SpaceSpec(
+        id,
+        name,
+        partitions,
+        traced,
+        firstVersion,
+        0,
+        program,
+        layout,
+        pauses().rules(),
+        passesPausedTimers,
+        restoredPauses);
+  }
+
   public Pauses pauses() {
     return Pauses.decode(pausedRules);
   }

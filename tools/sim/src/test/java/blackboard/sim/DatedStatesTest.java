@@ -1,0 +1,177 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.backup.Follower;
+import blackboard.backup.Point;
+import blackboard.backup.Replay;
+import blackboard.client.AsyncSpace;
+import blackboard.core.limits.Tuning;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.control.Promotion;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No one clock, and no brief leap of all, misdates a state or deletes one. */
+class DatedStatesTest extends FollowedLedger {
+  private static final long MONTH_NANOS = Duration.ofDays(30).toNanos();
+
+  private final List<Instant> confirmed = new ArrayList<>();
+
+  /** A clock that is set back must not come before the year 1970. */
+  private void startLate(Script with) {
+    start(with);
+    allClocks().forEach(it -> it.stepWallClock((now().toEpochMilli() - it.epochMillis()) * MILLIS));
+  }
+
+  private Instant now() {
+    return Instant.ofEpochMilli((script.world.timeline().nanos() + 2 * MONTH_NANOS) / MILLIS);
+  }
+
+  private List<SimProcess> allClocks() {
+    List<SimProcess> all = new ArrayList<>(List.of(script.clients.process));
+    script.cluster.nodes().forEach(it -> all.add(it.process()));
+    return all;
+  }
+
+  private void writeFor(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      script.await(script.space.write(new Receipt(confirmed.size())));
+      confirmed.add(now());
+      script.runFor(SECONDS);
+    }
+  }
+
+  private void assertRestoresRightly(int write) throws IOException {
+    Instant at = confirmed.get(write).plusMillis(900);
+    assertThat(count(restore(Optional.of(at)), Receipt.class)).as("at %s", at).isEqualTo(write + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void oneClockMayLeapEitherWayAlsoAcrossARestart(long seed) throws IOException {
+    int nodes = seed % 3 == 0 ? 1 : 3;
+    startLate(new Script(seed, nodes, 2, new Ledger(false, false), Tuning.DEFAULT));
+    Dice dice = script.world.dice();
+    boolean isOwn = seed % 4 < 2;
+    SimProcess wrong = allClocks().get(isOwn ? 0 : dice.nextInt(1, nodes + 1));
+    long leap = (seed % 2 == 0 ? 1 : -1) * dice.spread(10 * SECONDS, MONTH_NANOS);
+    var options = new Follower.Options(Duration.ofMillis(500), Duration.ofMinutes(2), 300, 300_000);
+    Runnable kill = followUntilKilled(options);
+    writeFor(3);
+    wrong.stepWallClock(leap);
+    writeFor(7);
+    if (isOwn || nodes > 1) {
+      kill.run();
+      follow(options);
+    }
+    writeFor(3);
+    wrong.stepWallClock(-leap);
+    writeFor(7);
+
+    for (int write = 0; write < confirmed.size(); write += 3) assertRestoresRightly(write);
+    assertThat(wholePoints()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1, 2})
+  void aBriefLeapOfAllClocksSpoilsNoOtherTime(int kind) throws IOException {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    long leap = Integer.signum(kind) * MONTH_NANOS;
+    Runnable kill = followUntilKilled(USUAL);
+    writeFor(3);
+    allClocks().forEach(it -> it.stepWallClock(leap));
+    if (kind == 2) {
+      kill.run();
+      follow(USUAL);
+    }
+    writeFor(12);
+    allClocks().forEach(it -> it.stepWallClock(-leap));
+    writeFor(10);
+    script.runFor(70 * SECONDS);
+
+    for (int write : new int[] {0, 2, 22, 24}) assertRestoresRightly(write);
+  }
+
+  @Test
+  void aStateThatClosedLateIsShownWithTheTimeUpToWhichItIsComplete() throws IOException {
+    startLate(new Script(3, 2, new Ledger(true, false)));
+    follow(USUAL);
+    script.await(script.clients.pause(script.spec, "debit", true));
+    script.runFor(2 * SECONDS);
+    script.await(script.space.write(new Debit(0, 1)));
+    script.runFor(600 * MILLIS);
+    writeFor(3);
+    script.await(script.clients.pause(script.spec, "debit", false));
+    writeFor(3);
+
+    for (Point point : List.copyOf(saved.points)) {
+      long due = confirmed.stream().filter(it -> it.isBefore(point.at().minusSeconds(1))).count();
+      assertThat(point.askedMillis()).isBetween(1L, point.epochMillis());
+      AsyncSpace copy = restore(Optional.of(point.instant()));
+      if (copy.spec().pausedRules().isEmpty()) {
+        assertThat(count(copy, Receipt.class)).isGreaterThanOrEqualTo(due);
+      }
+    }
+  }
+
+  @Test
+  void aRestartedFollowerCountsItsLagFromItsTargetsState() {
+    start(false);
+    followUntilKilled(USUAL).run();
+    long savedNanos = client.network.nanos();
+    script.runFor(20 * SECONDS);
+    script.await(starting(client, target, USUAL));
+    catchUp();
+    assertThat(saved.resumedNanos).isBetween(savedNanos - 2 * SECONDS, savedNanos);
+  }
+
+  @Test
+  void anInstantInAGapOrInTheFutureIsRefused() throws IOException {
+    start(false);
+    followUntilKilled(USUAL).run();
+    Instant before = saved.points.getLast().instant();
+    transferFor(SECONDS);
+    outlastPins();
+    follow(USUAL);
+    Instant after = saved.points.getLast().instant();
+
+    assertThatThrownBy(() -> replay(Optional.of(before.plusSeconds(30))))
+        .hasMessageContainingAll("--at " + before, "--at " + after);
+    assertThat(count(restore(Optional.of(before)), Receipt.class)).isZero();
+    assertThat(count(restore(Optional.of(after)), Receipt.class)).isEqualTo(50);
+    assertThatThrownBy(() -> Replay.requirePast(target, after.plusSeconds(3600), after))
+        .hasMessageContaining("in the future");
+    Replay.requirePast(target, after, after.minusSeconds(3600));
+  }
+
+  @Test
+  void aTargetHasTheLastReleasesBytesUntilTheUpgradeIsFinalized() throws IOException {
+    start(new Script(3, 2, new Ledger(false, false), FormatLevel.FLOOR));
+    follow(USUAL);
+    var _ = standBy(target);
+    writeFor(2);
+    assertThat(saved.points).allMatch(it -> it.askedMillis() == 0 && it.laterLevel().isEmpty());
+    try (Replay replay = replay(Optional.empty())) {
+      assertThat(replay.level()).isEqualTo(FormatLevel.FLOOR);
+    }
+
+    script.finalizeUpgrade();
+    writeFor(2);
+    try (Replay replay = replay(Optional.empty())) {
+      assertThat(replay.level()).isEqualTo(FormatLevel.NEWEST);
+    }
+    assertEveryPointIsRight();
+    assertThat(count(promote(Promotion.CAUGHT_UP), Receipt.class)).isEqualTo(4);
+  }
+}
