@@ -156,9 +156,9 @@ public final class LoadCommand implements Runnable {
       List<Loader> loaders = new ArrayList<>();
       for (ProfileFile one : all) {
         if (!ProfileOptions.isCar(one)) {
-          list.check(one.profile().name(), replace);
+          list.check(ProfileOptions.entry(one), replace);
         } else if (!ProfileOptions.entry(one).text().isEmpty()) {
-          MeridianSpace.requireFinalized(connected, "a profile");
+          list.requireListing();
         }
         loaders.add(new Loader(connected, spaceOf(one), deployment, progress));
         if (replace) {
@@ -204,11 +204,7 @@ public final class LoadCommand implements Runnable {
   }
 
   /** Returns the count of the edges. */
-  private long load(
-      ProfileFile one,
-      Loader loader,
-      boolean hasOrigins,
-      StepPrinter progress) {
+  private long load(ProfileFile one, Loader loader, boolean hasOrigins, StepPrinter progress) {
     var columns = new Columns(scratch);
     Path report =
         leftoversFile == null || ProfileOptions.isCar(one)

@@ -10,10 +10,8 @@ import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.program.Schema;
-import blackboard.wire.Digests;
 import blackboard.wire.FormatChange;
 import blackboard.wire.space.PartitionTable;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,8 +39,8 @@ public final class MeridianSpace {
   private MeridianSpace() {}
 
   /**
-   * First upgrades the rules if they are older than the last release's. Those lack only whole
-   * types, so this release can work on them.
+   * First upgrades the rules if they are older than 0.6.0's. Later ones lack only whole types, so
+   * this release can work on them.
    *
    * @throws BadInputException if the space runs another program
    */
@@ -71,19 +69,24 @@ public final class MeridianSpace {
     return Stream.of(Catalog.class, Shape.class, Change.class).allMatch(type -> has(spec, type));
   }
 
-  /** Whether a space has Meridian's rules of the last release or later. */
+  /** Whether a space has Meridian's rules of 0.6.0 or later. */
   public static boolean hasRecentRules(SpaceInfo spec) {
     return isMeridian(spec) && has(spec, Unloading.class);
   }
 
-  private static boolean has(SpaceInfo spec, Class<? extends Record> type) {
+  public static boolean has(SpaceInfo spec, Class<? extends Record> type) {
     return Layout.decode(spec.layout()).type(type.getSimpleName()).isPresent();
   }
 
-  /**
-   * Whether the space's rules are from an earlier release, which lacks some of this one's types.
-   */
-  public static boolean lacksTypes(SpaceInfo spec) {
+  /** Whether the space's rules, which must be Meridian's, are this release's. */
+  public static boolean hasCurrentRules(SpaceInfo spec) {
+    // Those of a space that has gained doors name the maps that it kept at their deploy.
+    return (blueprint(spec).inPlace() && blueprint(spec).hasTierOfDoors())
+        ? !lacksTypes(spec)
+        : BundledRules.runs(spec, rules(spec));
+  }
+
+  private static boolean lacksTypes(SpaceInfo spec) {
     Layout deployed = Layout.decode(spec.layout());
     return Schema.of(rules(spec), deployed).layout().types().size() > deployed.types().size();
   }
@@ -180,14 +183,32 @@ public final class MeridianSpace {
         () -> now(cluster, spec),
         seen -> {
           Blueprint chosen = choice.apply(seen);
-          byte[] jar = ProgramJar.of(rulesForKeptMaps(chosen, cluster, seen).getClass());
+          Program rules = rulesForKeptMaps(chosen, cluster, seen);
           // A restore on other partitions keeps these rules, but takes their tiers away.
           boolean addsTiers = chosen.tiers() > 1 && !hasTiers(seen);
-          if (addsTiers
-              || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
-            cluster.deployIfUnchanged(seen, jar);
+          if (addsTiers || !BundledRules.runs(seen, rules)) {
+            cluster.deployIfUnchanged(seen, ProgramJar.of(rules.getClass()));
           }
         });
+  }
+
+  /** For a program that does not depend on the space. It never creates one. */
+  public static void deployUnlessRunning(Blackboard cluster, SpaceInfo spec, Program rules) {
+    change(
+        cluster,
+        () -> now(cluster, spec),
+        seen -> {
+          if (!BundledRules.runs(seen, rules)) {
+            cluster.deployIfUnchanged(seen, ProgramJar.of(rules.getClass()));
+          }
+        });
+  }
+
+  /** Replaces an earlier release's rules, unless the cluster may still go back to it. */
+  public static void upgrade(Blackboard cluster, SpaceInfo spec) {
+    if (isFinalized(cluster) && !hasCurrentRules(spec)) {
+      deploy(cluster, spec, MeridianSpace::blueprint);
+    }
   }
 
   /**

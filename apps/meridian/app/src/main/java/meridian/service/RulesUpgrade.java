@@ -15,18 +15,20 @@ import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
 import meridian.index.MissingRowException;
 import meridian.index.release.Adoption;
+import meridian.rules.ProfileRow;
+import meridian.transit.store.TransitSpace;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a space this release's rules once its cluster's upgrade is finalized, so that an operator
- * has no further step. Every service that has the role tries, and those that come second find
- * nothing to do.
+ * Gives a map's or timetables' space this release's rules once its cluster's upgrade is finalized,
+ * so that an operator has no further step. Every service that has the role tries, and those that
+ * come second find nothing to do.
  */
 final class RulesUpgrade implements AutoCloseable {
   private static final Duration RETRY = Duration.ofSeconds(10);
 
-  private record Seen(int space, byte[] layout) {
-    boolean is(SpaceInfo spec) {
+  private record Seen(int space, byte[] layout, String program) {
+    boolean hasLayoutOf(SpaceInfo spec) {
       return space == spec.id() && Arrays.equals(layout, spec.layout());
     }
   }
@@ -36,7 +38,7 @@ final class RulesUpgrade implements AutoCloseable {
   private @Nullable Thread attempt;
 
   /** The last space for which this service had nothing left to do. */
-  private volatile Seen done = new Seen(0, new byte[0]);
+  private volatile Seen done = new Seen(0, new byte[0], "");
 
   private volatile Optional<String> warning = Optional.empty();
 
@@ -47,17 +49,26 @@ final class RulesUpgrade implements AutoCloseable {
 
   /** One thread calls this again and again. It never waits. */
   synchronized void consider(SpaceInfo spec) {
-    if ((attempt == null || !attempt.isAlive()) && isFinalized() && !done.is(spec)) {
+    if ((attempt == null || !attempt.isAlive()) && isFinalized() && !isDone(spec)) {
       attempt = Thread.startVirtualThread(() -> tryTo(spec));
     }
   }
 
+  /** Rules are replaced once for each layout, or two builds would undo each other's for ever. */
+  private boolean isDone(SpaceInfo spec) {
+    return done.hasLayoutOf(spec) && (warning.isEmpty() || done.program.equals(spec.program()));
+  }
+
   /**
-   * Refuses to begin serving on rules that nobody may be about to replace. A service that already
-   * serves goes on, so that finalizing an upgrade stops no lookups.
+   * Refuses to begin serving on rules from before 0.7.0, which trust a {@code write} token too far,
+   * if nobody may be about to replace them. A service that already serves goes on, so that
+   * finalizing an upgrade stops no lookups.
    */
   void requireCurrentOrAdmin(SpaceInfo spec) {
-    if (isFinalized() && MeridianSpace.isMeridian(spec) && isOutdated(spec) && !isAdmin(spec)) {
+    if (isFinalized()
+        && MeridianSpace.isMeridian(spec)
+        && !MeridianSpace.has(spec, ProfileRow.class)
+        && !isAdmin(spec)) {
       throw new BadInputException(needsAdmin(spec));
     }
   }
@@ -69,10 +80,6 @@ final class RulesUpgrade implements AutoCloseable {
 
   private boolean isFinalized() {
     return cluster.client().level().has(FormatChange.BUNDLED_RULES);
-  }
-
-  private static boolean isOutdated(SpaceInfo spec) {
-    return !MeridianSpace.hasRecentRules(spec) || MeridianSpace.lacksTypes(spec);
   }
 
   private boolean isAdmin(SpaceInfo spec) {
@@ -94,10 +101,15 @@ final class RulesUpgrade implements AutoCloseable {
 
   private void tryTo(SpaceInfo spec) {
     try {
-      if (MeridianSpace.hasRecentRules(spec)) {
-        upgrade(spec);
+      if (TransitSpace.isTransit(spec)) {
+        replace(
+            spec, TransitSpace.hasCurrentRules(spec), () -> TransitSpace.upgrade(cluster, spec));
+      } else if (MeridianSpace.hasRecentRules(spec)) {
+        replace(
+            spec, MeridianSpace.hasCurrentRules(spec), () -> MeridianSpace.upgrade(cluster, spec));
+        adopt(spec);
       }
-      done = new Seen(spec.id(), spec.layout());
+      done = new Seen(spec.id(), spec.layout(), spec.program());
     } catch (BlackboardException
         | BadInputException
         | CompletionException
@@ -109,16 +121,18 @@ final class RulesUpgrade implements AutoCloseable {
     }
   }
 
-  /** A deploy changes the layout, so the next attempt adopts the map. */
-  private void upgrade(SpaceInfo spec) {
-    boolean isOutdated = isOutdated(spec);
-    boolean isAdmin = isAdmin(spec);
-    warning = Optional.of(needsAdmin(spec)).filter(_ -> isOutdated && !isAdmin);
+  private void replace(SpaceInfo spec, boolean areCurrent, Runnable deploy) {
+    boolean mayNot = !areCurrent && !isAdmin(spec);
+    warning = Optional.of(needsAdmin(spec)).filter(_ -> mayNot);
     warning.ifPresent(text -> log.accept("Warning: " + text));
-    if (isAdmin && isOutdated) {
-      MeridianSpace.deploy(cluster, spec, MeridianSpace::blueprint);
-      log.accept("The space now runs this release's rules");
-    } else if (isAdmin && Adoption.run(MeridianSpace.open(cluster, spec))) {
+    if (!areCurrent && !mayNot) {
+      deploy.run();
+      log.accept("The space " + spec.name() + " now runs this release's rules");
+    }
+  }
+
+  private void adopt(SpaceInfo spec) {
+    if (isAdmin(spec) && Adoption.run(MeridianSpace.open(cluster, spec))) {
       log.accept("The map that was loaded under earlier rules is brought up to date");
     }
   }

@@ -40,6 +40,7 @@ import meridian.index.profile.SideMover;
 import meridian.rules.Blueprint;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
+import meridian.transit.store.TransitSpace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,7 @@ final class SpaceLink implements AutoCloseable {
   private final @Nullable Regions regions;
   private final CacheFit cacheFit;
   private final RulesUpgrade rulesUpgrade;
+  private final RulesUpgrade timetablesUpgrade;
 
   /** Completes with the cluster's reason once it refuses this service for good. */
   final CompletableFuture<String> barred = new CompletableFuture<>();
@@ -145,6 +147,7 @@ final class SpaceLink implements AutoCloseable {
     this.memory = memory;
     clock = ClusterClock.of(cluster.client());
     rulesUpgrade = new RulesUpgrade(cluster, log);
+    timetablesUpgrade = new RulesUpgrade(cluster, log);
     cache = memory.open(Use.TUPLES);
     admission = new Admission(memory, options.staleness());
     this.preparation = preparation;
@@ -169,6 +172,7 @@ final class SpaceLink implements AutoCloseable {
     memory = car.memory;
     clock = car.clock;
     rulesUpgrade = new RulesUpgrade(cluster, log);
+    timetablesUpgrade = new RulesUpgrade(cluster, log);
     cache = memory.open(Use.TUPLES);
     admission = car.admission;
     preparation = new Preparation((_, _) -> {}, car.preparation.cached());
@@ -283,6 +287,14 @@ final class SpaceLink implements AutoCloseable {
       // This comes first, since a space whose newer rules were lost serves nobody until it has
       // them.
       spec.ifPresent(rulesUpgrade::consider);
+      if (isCar()) {
+        cluster
+            .client()
+            .map()
+            .join()
+            .space(TransitSpace.beside(name))
+            .ifPresent(it -> timetablesUpgrade.consider(SpaceInfo.of(it.spec())));
+      }
       CompletableFuture<?> clocks = clock.renew();
       Open old = open;
       hasNoSpace = spec.isEmpty();
@@ -415,7 +427,7 @@ final class SpaceLink implements AutoCloseable {
   }
 
   Optional<String> warning() {
-    return rulesUpgrade.warning().or(() -> cacheWarning);
+    return rulesUpgrade.warning().or(timetablesUpgrade::warning).or(() -> cacheWarning);
   }
 
   /** Null if this service holds the whole map. */
@@ -741,6 +753,7 @@ final class SpaceLink implements AutoCloseable {
     }
     follower.interrupt();
     rulesUpgrade.close();
+    timetablesUpgrade.close();
     forget();
   }
 

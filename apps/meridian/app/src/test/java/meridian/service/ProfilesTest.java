@@ -233,6 +233,21 @@ class ProfilesTest {
   }
 
   @Test
+  void aReleaseCannotMakeADriverACyclistOrTheReverse() throws Exception {
+    Path map = start(town(""));
+    ProfileFile cyclist = ProfileFile.parse("{\"name\":\"van\",\"like\":\"bike\"}", "van.json");
+    rig.load(VAN, map, _ -> {});
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    assertThatThrownBy(() -> rig.load(cyclist, map, _ -> {})).hasMessageContaining("travel");
+
+    rig.node.client().drop(FeedRig.SPACE + "-van");
+    rig.load(cyclist, map, _ -> {});
+    rig.serve(_ -> {});
+    assertThat(rig.ok("GET /v1/traffic?profile=van", "").path("rows")).isEmpty();
+    assertThatThrownBy(() -> rig.load(VAN, map, _ -> {})).hasMessageContaining("travel");
+  }
+
+  @Test
   void aFreshLookupHasTheRowThatWasJustAcknowledged() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
     for (int weight = 50_000; weight < 50_040; weight++) {

@@ -5,7 +5,6 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
-import blackboard.client.SpaceInfo;
 import blackboard.wire.Digests;
 import blackboard.wire.access.Need;
 import java.nio.ByteBuffer;
@@ -102,10 +101,12 @@ public final class ProfileList {
   }
 
   /** Refuses what {@link #begin} would, before anything has changed. */
-  public void check(String name, boolean replace) {
+  public void check(Entry entry, boolean replace) {
+    String name = entry.name();
     cluster.requireRole(Need.ADMIN, carSpace);
     cluster.requireRole(Need.ADMIN, spaceOf(name));
-    MeridianSpace.requireFinalized(cluster, "a profile");
+    requireListing();
+    requireSameTraffic(entry);
     if (cluster.find(spaceOf(name)).isPresent() && find(name).isEmpty()) {
       throw new BadInputException(
           "the profile %s needs the space %s, which exists and is no profile of %s; drop it, or give the profile another name"
@@ -114,6 +115,23 @@ public final class ProfileList {
     if (!replace && isServed(name)) {
       throw new BadInputException(
           "the profile " + name + " is loaded already; add --replace to switch it to this map");
+    }
+  }
+
+  /** The rules of 0.6.0 list no profiles. */
+  public void requireListing() {
+    if (cluster.find(carSpace).filter(it -> MeridianSpace.has(it, ProfileRow.class)).isEmpty()) {
+      MeridianSpace.requireFinalized(cluster, "a profile");
+    }
+  }
+
+  /** A release carries traffic over, and the car's would then pass for a cyclist's own. */
+  private void requireSameTraffic(Entry entry) {
+    if (served().stream()
+        .anyMatch(it -> it.name().equals(entry.name()) && it.isFed() != entry.drives())) {
+      throw new BadInputException(
+          "a release cannot change the travel of the profile %s to or from driving, since only those that drive share the car's traffic; give it another name, or first drop the space %s"
+              .formatted(entry.name(), spaceOf(entry.name())));
     }
   }
 
@@ -128,6 +146,7 @@ public final class ProfileList {
           "a profile goes with an OpenStreetMap map, and the space %s holds another graph; choose another with --space"
               .formatted(carSpace));
     }
+    requireSameTraffic(entry);
     if (isServed(entry.name())) {
       return;
     }
@@ -237,10 +256,8 @@ public final class ProfileList {
   }
 
   private Space listing() {
-    SpaceInfo spec = require(carSpace).spec();
-    if (MeridianSpace.lacksTypes(spec)) {
-      MeridianSpace.deploy(cluster, spec, MeridianSpace::blueprint);
-    }
+    requireListing();
+    MeridianSpace.upgrade(cluster, require(carSpace).spec());
     return require(carSpace);
   }
 }

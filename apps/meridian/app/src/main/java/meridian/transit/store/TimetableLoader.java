@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import meridian.graph.BadInputException;
+import meridian.index.MeridianSpace;
 import meridian.rules.transit.Edition;
 import meridian.rules.transit.Entry;
 import meridian.rules.transit.Page;
@@ -43,7 +44,13 @@ public final class TimetableLoader {
   public void check(List<GtfsFeed> feeds, boolean replace) {
     cluster
         .find(name)
-        .ifPresent(spec -> toLoad(feeds, replace, shelf(TransitSpace.open(cluster, spec))));
+        .ifPresentOrElse(
+            spec -> toLoad(feeds, replace, shelf(TransitSpace.open(cluster, spec))),
+            this::requireFinalized);
+  }
+
+  private void requireFinalized() {
+    MeridianSpace.requireFinalized(cluster, "a first timetable");
   }
 
   /**
@@ -53,6 +60,9 @@ public final class TimetableLoader {
    * @param replace whether they take the place of all that are loaded
    */
   public void load(List<GtfsFeed> feeds, boolean replace, Deployment deployment) {
+    cluster
+        .find(name)
+        .ifPresentOrElse(spec -> TransitSpace.upgrade(cluster, spec), this::requireFinalized);
     Space space =
         TransitSpace.open(
             cluster,

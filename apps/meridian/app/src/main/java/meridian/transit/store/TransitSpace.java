@@ -3,12 +3,12 @@ package meridian.transit.store;
 import blackboard.client.Blackboard;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
-import blackboard.program.Layout;
 import blackboard.wire.Digests;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import meridian.graph.BadInputException;
+import meridian.index.BundledRules;
+import meridian.index.MeridianSpace;
 import meridian.rules.transit.Report;
 import meridian.rules.transit.Shelving;
 import meridian.rules.transit.Transit;
@@ -21,10 +21,23 @@ public final class TransitSpace {
     return mapSpace + "-transit";
   }
 
+  public static boolean isTransit(SpaceInfo spec) {
+    return MeridianSpace.has(spec, Shelving.class) && MeridianSpace.has(spec, Report.class);
+  }
+
+  public static boolean hasCurrentRules(SpaceInfo spec) {
+    return BundledRules.runs(spec, new Transit());
+  }
+
+  /** Replaces an earlier release's rules, unless the cluster may still go back to it. */
+  public static void upgrade(Blackboard cluster, SpaceInfo spec) {
+    if (isTransit(spec) && MeridianSpace.isFinalized(cluster) && !hasCurrentRules(spec)) {
+      MeridianSpace.deployUnlessRunning(cluster, spec, new Transit());
+    }
+  }
+
   static Space open(Blackboard cluster, SpaceInfo spec) {
-    Layout layout = Layout.decode(spec.layout());
-    if (!Stream.of(Shelving.class, Report.class)
-        .allMatch(type -> layout.type(type.getSimpleName()).isPresent())) {
+    if (!isTransit(spec)) {
       throw new BadInputException(
           "the space " + spec.name() + " runs another program; choose another with --space");
     }

@@ -1,0 +1,39 @@
+package meridian.service;
+
+import blackboard.client.Restore;
+import blackboard.node.Embedded;
+import blackboard.wire.FormatLevel;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * The spaces of a car, a truck and a timetable, as 0.7.0 backed them up. The map is a ladder of ten
+ * rungs, and three of those that only trucks may use have a closure, a weight and an incident.
+ */
+final class FamilyFixture {
+  static final List<String> SPACES =
+      List.of(FeedRig.SPACE, FeedRig.SPACE + "-truck", FeedRig.SPACE + "-transit");
+
+  private FamilyFixture() {}
+
+  /** In a cluster whose upgrade is not finalized. */
+  static FeedRig restored(Path folder) throws Exception {
+    var rig = new FeedRig(Embedded.start(folder.resolve("node"), FormatLevel.FLOOR.number()));
+    Path zip = Path.of(FamilyFixture.class.getResource("/family-7.zip").toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip)) {
+      List<String> files = List.of("car", "truck", "transit");
+      for (int i = 0; i < files.size(); i++) {
+        Restore.from(
+            fixture.getPath(files.get(i)),
+            rig.node.client(),
+            Optional.of(SPACES.get(i)),
+            OptionalInt.empty());
+      }
+    }
+    return rig;
+  }
+}
