@@ -8,6 +8,7 @@ import connector_mishaps
 import log_mishaps
 import loss_mishaps
 import old_brokers
+import replica_mishaps
 import traffic_mishaps
 from rig import Broken, Rig, require, say
 from stale_broker import deposed_broker, stale_broker, stale_first_batch
@@ -27,6 +28,9 @@ SIDE_BY_SIDE: list[Case] = [
     stale_broker,
     stale_first_batch,
     deposed_broker,
+    replica_mishaps.compacted_follower,
+    replica_mishaps.uncompacted_successor,
+    replica_mishaps.vanished_name,
     old_brokers.oldest_broker,
     old_brokers.busy_joins,
     backlog_mishaps.large_records,

@@ -54,7 +54,9 @@ def count_brokers(rig: Rig) -> int:
     return int(run(*rig.topics("count-brokers", "", 0)))
 
 
-def start_brokers(rig: Rig, relay: MetadataRelay, more_settings: str = "") -> str:
+def start_brokers(
+    rig: Rig, relay: MetadataRelay, more_settings: str = "", of_second: str = ""
+) -> str:
     """Returns the second one's address."""
     plain, sasl = (f"127.0.0.1:{port}" for port in rig.ports[:2])
     control = f"127.0.0.1:{relay.server_address[1]}"
@@ -79,6 +81,7 @@ def start_brokers(rig: Rig, relay: MetadataRelay, more_settings: str = "") -> st
         listeners={listeners}
         advertised.listeners={listeners}
         log.dirs={rig.folder}/second
+        {of_second}
         """
     )
     rig.spawn_broker(settings)

@@ -125,9 +125,12 @@ record Bookmark(
    * What a log held at one offset. While it still does, it has lost nothing before that.
    *
    * @param epoch that of the leader which wrote it
-   * @param hash none if it was no record, but a transaction's marker or a gap
+   * @param hash none for a gap, which another replica may not have compacted yet
    */
   record Witness(long offset, @Nullable Integer epoch, @Nullable Long hash) {
+    /** In place of the hash of a transaction's marker, where no replica has a record. */
+    static final long MARKER = 0x6d61726b6572L;
+
     static Witness of(ConsumerRecord<byte[], byte[]> record) {
       return of(
           record.offset(),

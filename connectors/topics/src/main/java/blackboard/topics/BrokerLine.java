@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.DefaultHostResolver;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -84,7 +86,12 @@ final class BrokerLine implements AutoCloseable {
    *     witnesses.
    * @param epoch that of the leader which wrote it
    */
-  record Batch(List<Bookmark.Witness> records, long end, int epoch, boolean isMarker)
+  record Batch(
+      List<Bookmark.Witness> records,
+      long end,
+      int epoch,
+      boolean isMarker,
+      boolean isInTransaction)
       implements Found {
     Optional<Bookmark.Witness> at(long offset) {
       return records.stream().findFirst().filter(it -> it.offset() == offset);
@@ -192,8 +199,29 @@ final class BrokerLine implements AutoCloseable {
     return found.endOffset();
   }
 
-  /** It names the topic by its id, so a namesake's records cannot pass for its own. */
   Found read(Census.Leader leader, long offset) {
+    PartitionData found = fetchOneBatch(leader, offset, IsolationLevel.READ_UNCOMMITTED);
+    if (Errors.forCode(found.errorCode()) == Errors.OFFSET_OUT_OF_RANGE) return new Outside();
+    var batches = FetchResponse.recordsOrFail(found).batches().iterator();
+    if (batches.hasNext()) return unpack(batches.next(), offset);
+    if (offset >= found.highWatermark()) return new Unconfirmed();
+    throw unreadable(leader, offset);
+  }
+
+  /** For the batch that {@link #read} finds, whose transaction a consumer has seen decided. */
+  boolean isAborted(Census.Leader leader, long offset) {
+    PartitionData found = fetchOneBatch(leader, offset, IsolationLevel.READ_COMMITTED);
+    var batches = FetchResponse.recordsOrFail(found).batches().iterator();
+    if (!batches.hasNext()) throw unreadable(leader, offset);
+    RecordBatch batch = batches.next();
+    return Stream.ofNullable(found.abortedTransactions())
+        .flatMap(List::stream)
+        .anyMatch(
+            it -> it.producerId() == batch.producerId() && it.firstOffset() <= batch.lastOffset());
+  }
+
+  /** It names the topic by its id, so a namesake's records cannot pass for its own. */
+  private PartitionData fetchOneBatch(Census.Leader leader, long offset, IsolationLevel isolation) {
     var oneBatch =
         new FetchRequest.PartitionData(
             leader.log().topicId(), offset, -1, 1, Optional.of(leader.epoch()));
@@ -201,22 +229,22 @@ final class BrokerLine implements AutoCloseable {
         (FetchResponse)
             call(
                 FetchRequest.Builder.forConsumer(
-                    ApiKeys.FETCH.latestVersion(false),
-                    0,
-                    0,
-                    Map.of(leader.log().topicPartition(), oneBatch)));
+                        ApiKeys.FETCH.latestVersion(false),
+                        0,
+                        0,
+                        Map.of(leader.log().topicPartition(), oneBatch))
+                    .isolationLevel(isolation));
     reply.error().maybeThrow();
     // A broker that throttles its caller sends no partition.
-    for (var topic : reply.data().responses()) {
-      var found = topic.partitions().getFirst();
-      Errors error = Errors.forCode(found.errorCode());
-      if (error == Errors.OFFSET_OUT_OF_RANGE) return new Outside();
-      error.maybeThrow();
-      var batches = FetchResponse.recordsOrFail(found).batches().iterator();
-      if (batches.hasNext()) return unpack(batches.next(), offset);
-      if (offset >= found.highWatermark()) return new Unconfirmed();
-    }
-    throw new TimeoutException(
+    if (reply.data().responses().isEmpty()) throw unreadable(leader, offset);
+    PartitionData found = reply.data().responses().getFirst().partitions().getFirst();
+    Errors error = Errors.forCode(found.errorCode());
+    if (error != Errors.OFFSET_OUT_OF_RANGE) error.maybeThrow();
+    return found;
+  }
+
+  private static TimeoutException unreadable(Census.Leader leader, long offset) {
+    return new TimeoutException(
         "cannot read " + leader.log().topicPartition() + " at offset " + offset);
   }
 
@@ -233,7 +261,8 @@ final class BrokerLine implements AutoCloseable {
         });
       }
     }
-    return new Batch(records, batch.nextOffset(), epoch, batch.isControlBatch());
+    return new Batch(
+        records, batch.nextOffset(), epoch, batch.isControlBatch(), batch.isTransactional());
   }
 
   private AbstractResponse call(AbstractRequest.Builder<?> request) {

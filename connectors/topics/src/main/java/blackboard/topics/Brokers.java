@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -30,9 +31,13 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
@@ -40,10 +45,12 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Makes Kafka's clients, with the user's settings wherever no promise depends on ours. */
 public final class Brokers implements AutoCloseable {
+  private static final String SERVERS = "bootstrap.servers";
   private static final Map<String, String> FIXED_FOR_CONSUMERS =
       Map.of(
           "enable.auto.commit", "false",
@@ -69,9 +76,14 @@ public final class Brokers implements AutoCloseable {
   private final Map<String, SharedCall<TopicDescription>> descriptions = new ConcurrentHashMap<>();
   private final Map<String, SharedCall<Map<TopicPartition, OffsetAndMetadata>>> commits =
       new ConcurrentHashMap<>();
+
+  /** By id. A client that is made later starts from these too, since the given ones may be gone. */
+  private final Map<Integer, String> heardOf = new ConcurrentHashMap<>();
+
   private @Nullable Admin admin;
 
-  final Leaders leaders = new Leaders(() -> await(admin().describeCluster().nodes()), this::lineTo);
+  final Leaders leaders =
+      new Leaders(() -> await(admin().describeCluster().nodes()), this::lineToListed);
 
   /** What a command does with the brokers. */
   public interface Action {
@@ -95,7 +107,7 @@ public final class Brokers implements AutoCloseable {
       throw new IllegalArgumentException(
           "leave group.id and transactional.id out of --kafka-config; --group gives both");
     }
-    given.put("bootstrap.servers", options.servers);
+    given.put(SERVERS, options.servers);
   }
 
   /** Runs an action, and words Kafka's failures for the user. */
@@ -123,7 +135,8 @@ public final class Brokers implements AutoCloseable {
     if (!given.getOrDefault("group.protocol", "").strip().equalsIgnoreCase("consumer")) {
       all.putIfAbsent("session.timeout.ms", "10000");
     }
-    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return opening(
+        () -> new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
   }
 
   /** A consumer whose caller assigns its partitions. It fetches only while it is called. */
@@ -132,15 +145,17 @@ public final class Brokers implements AutoCloseable {
   }
 
   <V> KafkaConsumer<byte[], V> loneConsumer(Map<String, String> own, Deserializer<V> values) {
-    return new KafkaConsumer<>(loneSettings(own), new ByteArrayDeserializer(), values);
+    return opening(
+        () -> new KafkaConsumer<>(loneSettings(own), new ByteArrayDeserializer(), values));
   }
 
   private BrokerLine lineTo(Node broker) {
     String bytes = ByteArrayDeserializer.class.getName();
-    return new BrokerLine(
-        broker,
-        new ConsumerConfig(
-            loneSettings(Map.of("key.deserializer", bytes, "value.deserializer", bytes))));
+    return opening(() ->
+        new BrokerLine(
+            broker,
+            new ConsumerConfig(
+                loneSettings(Map.of("key.deserializer", bytes, "value.deserializer", bytes)))));
   }
 
   private Map<String, Object> loneSettings(Map<String, String> own) {
@@ -156,12 +171,43 @@ public final class Brokers implements AutoCloseable {
     Map<String, Object> all = settings(usual, FIXED_FOR_PRODUCERS);
     USUAL_FOR_PRODUCERS.forEach(all::putIfAbsent);
     all.putAll(fixed);
-    return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
+    return opening(
+        () -> new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer()));
+  }
+
+  /**
+   * Kafka takes names that do not resolve for a mistake. Once they have worked, it is an outage.
+   */
+  private <T> T opening(Supplier<T> client) {
+    try {
+      return client.get();
+    } catch (KafkaException e) {
+      if (!heardOf.isEmpty()
+          && causes(e)
+              .anyMatch(it ->
+                  it instanceof ConfigException
+                      && String.valueOf(it.getMessage()).contains(SERVERS))) {
+        throw new NetworkException("no broker's name resolves");
+      }
+      throw e;
+    }
+  }
+
+  private BrokerLine lineToListed(Node broker) {
+    heardOf.put(broker.id(), Utils.formatAddress(broker.host(), broker.port()));
+    return lineTo(broker);
   }
 
   private Map<String, Object> settings(Map<String, String> usual, Map<String, String> fixed) {
     Map<String, Object> all = new HashMap<>(usual);
     all.putAll(given);
+    all.put(
+        SERVERS,
+        Stream.concat(
+                Stream.of(String.valueOf(given.get(SERVERS)).split(",", -1)).map(String::strip),
+                heardOf.values().stream())
+            .distinct()
+            .collect(Collectors.joining(",")));
     all.putAll(fixed);
     return all;
   }
@@ -256,6 +302,11 @@ public final class Brokers implements AutoCloseable {
       } catch (AuthorizationException e) {
         throw new KafkaException(
             "this needs the topic %s; docs/kafka.md lists the rights".formatted(topic.name()), e);
+      } catch (InvalidReplicationFactorException e) {
+        if (topic.replicationFactor() < 0) throw e;
+        // Under ZooKeeper a new topic needs as many brokers as it has replicas to be up.
+        throw new NotEnoughReplicasException(
+            "too few brokers are up to create the topic " + topic.name());
       } catch (TopicExistsException | UnknownTopicIdException _) {
         // Another thread or process was first, and the brokers will soon have heard.
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());

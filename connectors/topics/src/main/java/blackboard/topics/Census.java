@@ -56,9 +56,11 @@ record Census(String topic, Map<Integer, View> views) {
                 id, viewsOf(id).stream().mapToInt(it -> it.leads.size()).max().orElseThrow()));
   }
 
+  /** A broker under ZooKeeper answers before it has heard of any topic, or even of itself. */
   private boolean isBacked(View view) {
-    return view.alive.keySet().stream()
-        .allMatch(it -> views.getOrDefault(it, view).topicId.equals(view.topicId));
+    return !view.alive.isEmpty()
+        && view.alive.keySet().stream()
+            .allMatch(it -> views.getOrDefault(it, view).topicId.equals(view.topicId));
   }
 
   private List<View> viewsOf(Uuid topicId) {

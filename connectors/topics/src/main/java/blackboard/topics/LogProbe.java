@@ -26,9 +26,14 @@ record LogProbe(Brokers brokers, TopicIdPartition log) {
         log,
         (line, leader) ->
             line.read(leader, offset) instanceof Batch batch
-                ? batch.at(offset).or(() -> Optional.of(new Witness(offset, batch.epoch(), null)))
+                ? batch.at(offset).or(() -> Optional.of(witnessOfNoRecord(batch, offset)))
                 : Optional.<Witness>empty(),
         Optional::isPresent);
+  }
+
+  private static Witness witnessOfNoRecord(Batch next, long offset) {
+    boolean isMarker = next.isMarker() && next.end() == offset + 1;
+    return new Witness(offset, next.epoch(), isMarker ? Witness.MARKER : null);
   }
 
   /**
@@ -36,7 +41,7 @@ record LogProbe(Brokers brokers, TopicIdPartition log) {
    * away, the leaders' epochs alone decide.
    */
   boolean stillHolds(Witness witness) {
-    return stillHolds(witness, hash -> Objects.equals(hash, witness.hash()));
+    return stillHolds(witness, hash -> witness.hash() == null || witness.hash().equals(hash));
   }
 
   /** The same, for a caller that has only a part of the hash. */
@@ -106,6 +111,11 @@ record LogProbe(Brokers brokers, TopicIdPartition log) {
       if (batch.records().isEmpty()) {
         if (batch.end() != offset + 1 || !batch.isMarker()) return true;
         offset++;
+      }
+      if (!batch.records().isEmpty()
+          && !(batch.isInTransaction() && line.isAborted(leader, offset))) {
+        // The replica that the reader fetched from has compacted what this one still has.
+        return true;
       }
       for (Witness record : batch.records()) {
         if (offset < gap.end() && record.offset() != offset++) return true;

@@ -51,9 +51,11 @@ final class SavedWitness {
     if (place < 0 || (known != null && known.offset() >= offset)) return Optional.empty();
     long epoch = destination.highest(epochName);
     var witness = new Witness(offset, epoch < 0 ? null : (int) epoch, null);
+    long digest = place & DIGEST_MASK;
     boolean holds =
         partition.insistInSameTopic(() ->
-            partition.probe.stillHolds(witness, hash -> digest(hash) == (place & DIGEST_MASK)));
+            partition.probe.stillHolds(
+                witness, hash -> digest == digest(null) || digest(hash) == digest));
     return holds ? Optional.empty() : Optional.of(witness);
   }
 

@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 
@@ -40,13 +42,25 @@ public record StateTopic(Brokers brokers, String name, int partitions, String se
   public Brokers.Shape createIfMissing() {
     var wanted =
         new NewTopic(name, Optional.of(partitions), brokers.replicas(served)).configs(SETTINGS);
-    Brokers.Shape shape = brokers.createIfMissing(wanted);
+    Brokers.Shape shape = awaitCreation(wanted);
     if (!brokers.isCompacted(name).orElse(true)) {
       throw new KafkaException(
           "the topic %s must have cleanup.policy=compact, or Kafka would delete the progress in it. Set that, and flush.messages=1"
               .formatted(name));
     }
     return shape;
+  }
+
+  private Brokers.Shape awaitCreation(NewTopic wanted) {
+    var notices = new Notices();
+    while (true) {
+      try {
+        return brokers.createIfMissing(wanted);
+      } catch (NotEnoughReplicasException e) {
+        notices.say("waiting: " + e.getMessage());
+        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      }
+    }
   }
 
   /** Reads one partition, with all that was committed to it before this call. */

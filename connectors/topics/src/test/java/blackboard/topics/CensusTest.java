@@ -44,6 +44,13 @@ class CensusTest {
   }
 
   @Test
+  void aBrokerThatHasHeardNothingYetProvesNoDeletion() {
+    var blank = new View(Map.of(), Optional.empty(), Map.of());
+    assertThatThrownBy(() -> topicId(Map.of(1, blank))).isInstanceOf(RetriableException.class);
+    assertThat(topicId(Map.of(1, AFTER, 2, blank, 3, AFTER))).contains(OLD);
+  }
+
+  @Test
   void oneBrokerThatKnowsOfASuccessorIsEnough() {
     assertThat(leader(Map.of(1, AFTER, 2, BEFORE, 3, BEFORE))).isEqualTo(1);
     assertThat(leader(Map.of(1, AFTER, 3, AFTER))).isEqualTo(1);

@@ -11,6 +11,7 @@ import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.deploy.Deployer;
+import blackboard.client.streams.Appender;
 import blackboard.core.room.Quota;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -61,6 +62,20 @@ class FullSpaceTest {
           .rule("render", rules.bag(Job.class, ids, Job::id))
           .fire((job, out) -> out.emit(pages, new Page(job.id, new byte[inRuns ? 0 : 100])));
     }
+  }
+
+  @Test
+  void aConnectorReadsAndNotesItsProgressInAFullSpace() {
+    Script script = new Script(3, 1, new Pages(false), HEAP_BYTES);
+    assertThatThrownBy(
+            () -> {
+              for (int at = 0; at < 1_000_000; at += 1000)
+                script.await(script.space.write(jobs(at)));
+            })
+        .hasMessageContaining("no room");
+    script.runFor(5 * SECONDS);
+    script.await(script.await(Appender.open(script.space, "log")).skipIn("log", 5));
+    assertThat(script.await(Appender.open(script.space, "log")).savedBelow()).isEqualTo(5);
   }
 
   @Test

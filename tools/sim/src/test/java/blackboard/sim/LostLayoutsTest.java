@@ -403,6 +403,15 @@ class LostLayoutsTest {
         .containsExactly("id", "secret");
   }
 
+  @Test
+  void aBackupHasTheTuplesOfALostDeploysTypes() {
+    loseADeploy();
+    startOthers();
+    var file = new ByteArrayOutputStream();
+    assertThat(script.await(Backup.save(script.clients.operator(), name, file)).tuples())
+        .isEqualTo(2);
+  }
+
   private SpaceSpec spec() {
     return script.await(script.clients.operator().currentMap()).space(name).orElseThrow().spec();
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the connectors stand on: appending a source, and draining a bag. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class StreamsTest {
   private static final long HALF_AN_HOUR = 1800 * SECONDS;
 
@@ -79,6 +80,31 @@ class StreamsTest {
         .isEqualTo(entries(0, 20).stream().sorted(Comparator.comparingLong(Entry::key)).toList());
     assertThat(script.await(Appender.open(script.space, "log")).savedBelow()).isEqualTo(20);
     assertThat(script.await(Appender.open(script.space, "other")).savedBelow()).isZero();
+  }
+
+  record Tipped() implements Program {
+    record Entry(long key, long position, long tip) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Tipped.Entry.class, rules.ranged(2), it -> it.key() % 2);
+    }
+  }
+
+  @Test
+  void anOpenBatchKeepsItsNewerFieldsThroughARollback() {
+    Script script = new Script(3, 1, new Ledger(0, false));
+    AsyncSpace tipped = script.deploy(new Tipped());
+    List<Record> open = List.of(new Tipped.Entry(0, 0, 0), new Tipped.Entry(0, 1, 5));
+    script.await(tipped.write(open));
+    assertThat(script.await(new Drainer(tipped, "Entry", "sink", 9, 1000).after(0, 0)).tuples())
+        .isEqualTo(open);
+    AsyncSpace back = script.deploy(new Ledger(0, false));
+    script.await(back.write(entries(2, 4)));
+
+    var successor = new Drainer(back, "Entry", "sink", 9, 1000);
+    assertThat(script.await(successor.after(0, 0)).tuples()).isEqualTo(open);
+    assertThat(script.await(successor.after(0, 1)).tuples()).isEqualTo(entries(2, 4));
   }
 
   @Test

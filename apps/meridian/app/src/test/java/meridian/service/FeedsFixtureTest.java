@@ -92,7 +92,7 @@ class FeedsFixtureTest {
   void untilTheUpgradeIsFinalizedMapsAreReleasedOnItsRules() throws Exception {
     Path zip = Path.of(getClass().getResource("/" + LEVEL_6_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 6))) {
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 7))) {
       Restore.from(
           fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
       String rules = rig.space().spec().program();
@@ -117,7 +117,7 @@ class FeedsFixtureTest {
   void untilThenLookupsGoOnThroughAReleaseThatDropsAClosedRoad() throws Exception {
     Path zip = Path.of(getClass().getResource("/" + LEVEL_6_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 6))) {
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 7))) {
       Restore.from(
           fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
       rig.serve(_ -> {});
@@ -161,10 +161,10 @@ class FeedsFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {7, 8})
   void anIncidentDoesNotFollowItsIdsToAnotherRoad(int level) throws Exception {
     Path zip =
-        Path.of(getClass().getResource("/" + (level == 6 ? LEVEL_6_FIXTURE : FIXTURE)).toURI());
+        Path.of(getClass().getResource("/" + (level == 7 ? LEVEL_6_FIXTURE : FIXTURE)).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var rig = new FeedRig(Embedded.start(folder.resolve("node"), level))) {
       Restore.from(

@@ -99,7 +99,7 @@ class ReleasedSpaceTest {
   void aSpaceWithOlderRulesNeedsOnlyTheUpgradeToBeFinalized(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        Embedded node = Embedded.start(folder.resolve("node"), 6)) {
+        Embedded node = Embedded.start(folder.resolve("node"), 7)) {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
       try (Service service = serve(node)) {
         String route = "GET /v1/route?from=1&to=2";
@@ -338,8 +338,8 @@ class ReleasedSpaceTest {
     Path early = folder.resolve("early");
     Path late = folder.resolve("late");
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
-        Embedded from = Embedded.start(folder.resolve("from"), 6);
-        Embedded to = Embedded.start(folder.resolve("to"), 6)) {
+        Embedded from = Embedded.start(folder.resolve("from"), 7);
+        Embedded to = Embedded.start(folder.resolve("to"), 7)) {
       Restore.from(fixture.getPath("backup"), from.client(), Optional.empty(), OptionalInt.empty());
       Backup.save(from.client(), SPACE, early);
       from.finalizeUpgrade();
@@ -349,7 +349,7 @@ class ReleasedSpaceTest {
       Backup.save(from.client(), SPACE, late);
 
       assertThat(Files.readAllBytes(early))
-          .startsWith("blackboard backup\n\0\0\0\5".getBytes(UTF_8));
+          .startsWith("blackboard backup\n\0\0\0\6".getBytes(UTF_8));
       assertThatThrownBy(
               () -> Restore.from(late, to.client(), Optional.empty(), OptionalInt.empty()))
           .hasMessageContaining("cluster finalize");

@@ -144,7 +144,7 @@ class ClusterCommandTest {
   void aSmallNewClusterWarnsOfItsSizeHasNothingToFinalizeAndCannotRoll() {
     start(1);
 
-    assertThat(status().get("level").asInt()).isEqualTo(7);
+    assertThat(status().get("level").asInt()).isEqualTo(8);
     assertThat(status().get("upgrade").isNull()).isTrue();
     assertThat(succeed("status")).contains("Warning: space post keeps only 1 of its 3 replicas");
     assertThat(succeed("finalize")).contains("nothing to finalize");
