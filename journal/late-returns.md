@@ -25,3 +25,22 @@ A merged bag's tuple whose key a deploy had changed used to be parked if its tak
 The result equals the merges in their first order only if the merge is associative. No order can do better, since what lies at the row is itself a merge.
 
 The list has no index by row, so these checks read all of it. They run only for merged bags, and only while something is listed.
+
+## One owner after a restore
+
+A keyed take's tuple has two holders: the list, and the reply that a repeat gets. In one partition they change together. A restore into another count of partitions parts them.
+
+| Option | Verdict |
+|---|---|
+| Put the tuples beside the reply, and return them by `Rehome`, as the review proposed | A row's note of removals must stay at its key, and would have to travel in later backups apart from its row. The tuples of one merged row would lie in several lists, with no order between them. |
+| Put the reply beside the tuples | One take's tuples may spread over many partitions. |
+| Split the reply into a share for each partition | It needs no new request. But the restore would have to hold all listed tuples to match them with replies, and a second restore would have to join the shares. |
+| Leave listed tuples out of the restored reply | A repeat would no longer get its tuples, though keys are promised to survive a restore. |
+| Keep both where they are, and let clients tell each of the other (chosen) | The list keeps all its rules. Only the reply is remote, and it lasts ten minutes. |
+
+A return takes a tuple out of the reply first. If it then fails, the tuple is still listed, and no repeat gets it. So a repeat's confirmation must name what it got, or it would strike that tuple off too.
+
+## Tests
+
+`LateReturnsTest` scripts the cases. `DoubtStormTest` makes up its own: takes with and without keys from a timed bag, a merged bag and a table, late words, repeats, returns, discards, crashes and restores into one to five partitions.
+Each written number must end in just one place, and each merge must list its numbers in order.

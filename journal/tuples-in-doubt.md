@@ -51,7 +51,7 @@ The cost was measured only on a machine at a load of 80 to 105, so these show si
 
 It was slower in every pair, by 6% to 51%. An HTTP caller that stays connected and idle acknowledges up to 40 ms late, and its take holds its key and snapshots for that long.
 
-A backup that begins while keyed takes are under way lists those. In a space that was restored into another count of partitions, a repeat's confirmation may miss them, so they stay listed.
+A backup that begins while keyed takes are under way lists those. [Late returns](late-returns.md) has what changed after 0.7.0.
 
 ## Tests
 

@@ -23,6 +23,9 @@ public enum FormatChange {
   /** A continuous backup's point says when its version was asked for, and names its level. */
   DATED_POINTS(8),
 
+  /** After a restore, clients keep a keyed take's reply and its tuples in doubt in step. */
+  PARTED_TAKES(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

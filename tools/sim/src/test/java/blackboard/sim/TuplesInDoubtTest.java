@@ -19,6 +19,7 @@ import blackboard.sim.HandoversTest.Sum;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -161,6 +162,25 @@ class TuplesInDoubtTest {
     assertThat(got.tuples()).containsExactly(new Mail(1, 2));
     assertThat(stored(script.space)).containsExactly(new Mail(1, 1));
     assertThat(listed(script.space)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void afterARestoreIntoAnotherCountEitherTheRepeatOrTheOperatorHasATuple(
+      boolean inRuns, boolean operatorIsFirst) {
+    begin(inRuns, true);
+    holdAll(ONE_OF_EACH).forEach(Handover::leaveInDoubt);
+    AsyncSpace copy = copy(7);
+    var handled = new ArrayList<Record>();
+    if (operatorIsFirst) assertThat(returnAll(copy).count()).isEqualTo(3);
+    for (Record it : ONE_OF_EACH) {
+      script.await(copy.take(Match.of(it.getClass()))).ifPresent(handled::add);
+      script.await(copy.once(it.toString()).take(Match.of(it.getClass()))).ifPresent(handled::add);
+    }
+    script.runFor(SECONDS);
+
+    assertThat(handled).containsExactlyElementsOf(ONE_OF_EACH);
+    assertThat(listed(copy)).isEmpty();
   }
 
   @ParameterizedTest

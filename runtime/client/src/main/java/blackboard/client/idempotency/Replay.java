@@ -63,6 +63,11 @@ public final class Replay {
     return first;
   }
 
+  /** Whether a restore into another count of partitions has come since the key's first use. */
+  public boolean hasMoved() {
+    return first.hasMoved();
+  }
+
   /** What the call has left of its time. */
   long left(long timeoutMillis) {
     return Math.max(1, begunMillis + timeoutMillis - partitions.millis());

@@ -10,12 +10,16 @@ import blackboard.client.context.OpenSpace;
 import blackboard.client.context.OpenTakes;
 import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Decoding;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.TakeId;
+import blackboard.wire.space.TakenTuples;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -273,9 +277,7 @@ public final class Handover<T> implements OpenTakes.Undecided {
         && then == Then.END
         && returned.isEmpty()
         && wentBack.isEmpty()) {
-      return space.client.onLoop(() ->
-          space.partitions.changeUntilAnswered(
-              outcome.partition(), (id, _) -> new Request.Confirm(id, it.unconfirmed().get())));
+      return space.client.onLoop(() -> confirm(it.unconfirmed().get()));
     }
     if (outcome.reply() instanceof Reply.Delivered it && !keyed && !returned.isEmpty()) {
       List<Lease> leases = returned.stream().mapToObj(it.taken().leases()::get).toList();
@@ -287,6 +289,19 @@ public final class Handover<T> implements OpenTakes.Undecided {
               Timings.RETRY_CHANGE_MILLIS));
     }
     return completedFuture(outcome.reply());
+  }
+
+  private CompletableFuture<Reply> confirm(TakeId take) {
+    Partitions partitions = space.partitions;
+    if (!outcome.hasMoved() || !space.client.level().has(FormatChange.PARTED_TAKES)) {
+      return partitions.changeUntilAnswered(
+          outcome.partition(), (id, _) -> new Request.Confirm(id, take));
+    }
+    var tuples = TakenTuples.of(take, outcome.tuples());
+    return partitions
+        .onAll(it ->
+            partitions.changeUntilAnswered(it, (id, _) -> new Request.ConfirmSome(id, tuples)))
+        .thenApply(List::getFirst);
   }
 
   private CompletableFuture<Reply> sendEnd(

@@ -14,10 +14,16 @@ import java.util.stream.IntStream;
  * What was taken, and where. Only {@link Reply.Handed} and {@link Reply.Delivered} have tuples.
  *
  * @param kept present if a tuple may be too large to go back in a call
+ * @param hasMoved whether a restore may have parted the reply from its tuples in doubt
  */
-record TakeOutcome(int partition, Reply reply, Optional<Partitions.KeptReply> kept) {
+record TakeOutcome(
+    int partition, Reply reply, Optional<Partitions.KeptReply> kept, boolean hasMoved) {
   TakeOutcome(int partition, Reply reply) {
-    this(partition, reply, Optional.empty());
+    this(partition, reply, Optional.empty(), false);
+  }
+
+  TakeOutcome moved() {
+    return new TakeOutcome(partition, reply, kept, true);
   }
 
   List<byte[]> tuples() {

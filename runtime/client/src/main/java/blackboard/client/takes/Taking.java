@@ -486,9 +486,14 @@ final class Taking {
   }
 
   private TakeOutcome outcome(Sent sent, Reply reply) {
+    if (replay.filter(Replay::hasMoved).isPresent())
+      return outcome(sent.partition(), reply).moved();
     return handsOverLargeTuple(reply)
         ? new TakeOutcome(
-            sent.partition(), reply, Optional.of(partitions.keepReply(sent.partition(), sent.id())))
+            sent.partition(),
+            reply,
+            Optional.of(partitions.keepReply(sent.partition(), sent.id())),
+            false)
         : outcome(sent.partition(), reply);
   }
 

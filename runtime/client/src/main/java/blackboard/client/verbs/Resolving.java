@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One call that returns or discards tuples in doubt. On the loop thread. */
 public final class Resolving {
@@ -67,7 +68,7 @@ public final class Resolving {
   public CompletableFuture<InDoubt.Resolved> one(String id) {
     var tuple = Tokens.read(id, Tokens.InDoubt.class, "the id of a tuple in doubt", partitions);
     return parts.outcome(
-        afterEarlierWrites()
+        beforeReturn(replies -> replies.one(tuple.partition(), tuple.id()))
             .thenCompose(_ ->
                 resolve(tuple.partition(), tuple.id(), tuple.id())
                     .exceptionallyCompose(failure ->
@@ -102,15 +103,18 @@ public final class Resolving {
                     .thenCompose(it ->
                         it.total() == 0
                             ? completedFuture(true)
-                            : afterEarlierWrites()
+                            : beforeReturn(replies -> replies.from(partition, DoubtId.FIRST))
                                 .thenCompose(_ -> resolve(partition, DoubtId.FIRST, DoubtId.LAST))))
             .thenCompose(_ -> revisitIfPast(0))
             .thenApply(_ -> result()));
   }
 
   /** A return is made before a run's writes enter, so those that are confirmed must have run. */
-  private CompletableFuture<?> afterEarlierWrites() {
-    return decision == Request.Decision.RETURN ? freshRun.await() : completedFuture(true);
+  private CompletableFuture<Boolean> beforeReturn(
+      Function<Disowning, CompletableFuture<Boolean>> disown) {
+    return decision == Request.Decision.RETURN
+        ? freshRun.await().thenCompose(_ -> disown.apply(new Disowning(space, parts)))
+        : completedFuture(true);
   }
 
   /**

@@ -64,6 +64,8 @@ public final class Needs {
               Request.Withdraw.class,
               Request.EndHandover.class,
               Request.Confirm.class,
+              Request.ConfirmSome.class,
+              Request.Disown.class,
               Request.Resolve.class,
               Request.Rehome.class,
               Request.Complete.class,

@@ -19,6 +19,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Reply.Way;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.TakeId;
+import blackboard.wire.space.TakenTuples;
 import blackboard.wire.space.Timings;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -98,7 +100,15 @@ record DoubtVerbs(
   }
 
   Outcome confirm(Request.Confirm confirm, Turn turn) {
-    TakeId take = confirm.take();
+    return confirm(confirm.take(), _ -> true, turn);
+  }
+
+  /** What the repeat has not got may still be listed, since a return disowns it first. */
+  Outcome confirm(TakenTuples delivered, Turn turn) {
+    return confirm(delivered.take(), delivered.eachOnce(), turn);
+  }
+
+  private Outcome confirm(TakeId take, Predicate<byte[]> wasDelivered, Turn turn) {
     Schema schema = turn.engine().schema();
     var order = new ReturnOrder(context, schema);
     // In runs a return cannot wait for this, and so may have stayed listed because of the take.
@@ -111,7 +121,11 @@ record DoubtVerbs(
       reclaim(order.waitingAt(merged), turn.engine());
       editor.wantVersion(schema);
     } else {
-      wait = settle(List.of(), list().of(take.number(), take.session()), turn);
+      List<Entry> delivered =
+          list().of(take.number(), take.session()).stream()
+              .filter(it -> wasDelivered.test(it.doubt().tuple().bytes()))
+              .toList();
+      wait = settle(List.of(), delivered, turn);
     }
     return wait.orElseGet(() -> new Ready(editor.saved()));
   }
@@ -207,8 +221,17 @@ record DoubtVerbs(
   private void disown(List<Entry> returned) {
     returned.stream()
         .map(Entry::doubt)
-        .collect(Collectors.groupingBy(Doubt::take, LinkedHashMap::new, Collectors.toList()))
-        .forEach(unconfirmed::disown);
+        .collect(
+            Collectors.groupingBy(
+                Doubt::take,
+                LinkedHashMap::new,
+                Collectors.mapping(it -> it.tuple().bytes(), Collectors.toList())))
+        .forEach((take, tuples) -> unconfirmed.disown(TakenTuples.of(take, tuples)));
+  }
+
+  Outcome disown(Request.Disown disown) {
+    return new Ready(
+        new Reply.Counted(disown.tuples().stream().mapToLong(unconfirmed::disown).sum()));
   }
 
   Outcome rehome(Request.Rehome rehome, Turn turn) {

@@ -14,9 +14,9 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.TakeId;
+import blackboard.wire.space.TakenTuples;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -99,8 +99,13 @@ final class UnconfirmedTakes {
     }
   }
 
-  /** Keeps a repeat under a take's key from getting tuples that an operator has returned. */
-  void disown(TakeId take, List<Doubt> returned) {
+  /**
+   * Keeps a repeat under a take's key from getting tuples that an operator returns, and says how
+   * many of them its reply had.
+   */
+  int disown(TakenTuples returned) {
+    TakeId take = returned.take();
+    int[] count = {0};
     sessions.amendShared(
         take.session(),
         take.sequence(),
@@ -109,16 +114,13 @@ final class UnconfirmedTakes {
               || !it.unconfirmed().equals(Optional.of(take))) {
             return reply;
           }
-          var left = new ArrayList<>(it.taken().tuples());
-          for (Doubt doubt : returned) {
-            IntStream.range(0, left.size())
-                .filter(i -> Arrays.equals(left.get(i), doubt.tuple().bytes()))
-                .findFirst()
-                .ifPresent(left::remove);
-          }
+          List<byte[]> all = it.taken().tuples();
+          List<byte[]> left = all.stream().filter(returned.eachOnce().negate()).toList();
+          count[0] = all.size() - left.size();
           return new Reply.Delivered(
               new Reply.Taken(left, List.of()), List.of(), List.of(), it.unconfirmed());
         });
+    return count[0];
   }
 
   static Optional<Position> firstFrom(Store store, long take) {

@@ -202,6 +202,17 @@ public sealed interface Request {
   @Since(7)
   record Confirm(RequestId id, TakeId take) implements Change {}
 
+  /** The same for a repeat whose tuples may be listed apart from its reply. */
+  @Since(8)
+  record ConfirmSome(RequestId id, TakenTuples tuples) implements Change {}
+
+  /**
+   * Takes tuples that are about to be returned out of the stored replies that are here. Gets {@link
+   * Reply.Counted}, with how many it found.
+   */
+  @Since(8)
+  record Disown(RequestId id, List<TakenTuples> tuples) implements Change {}
+
   /**
    * An operator's decision about the tuples in doubt between two ids, both included, or about the
    * first page of them. Gets {@link Reply.Resolved}.
