@@ -1,5 +1,6 @@
 package blackboard.s3;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 
 import blackboard.backup.Target;
@@ -92,8 +93,19 @@ public final class S3Target implements Target {
                 .asByteArrayUnsafe());
       } catch (NoSuchKeyException _) {
         return Optional.empty();
+      } catch (S3Exception e) {
+        // A server may hide that a key is missing from whoever may not list the whole bucket.
+        if (e.statusCode() == HTTP_FORBIDDEN && !isListed(keyOf(folder, name))) {
+          return Optional.empty();
+        }
+        throw e;
       }
     });
+  }
+
+  private boolean isListed(String key) {
+    return s3.listObjectsV2(it -> it.bucket(bucket).prefix(key).maxKeys(1)).contents().stream()
+        .anyMatch(it -> it.key().equals(key));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package blackboard.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.backup.Download.Reached;
 import blackboard.backup.HeldSpace.News;
@@ -9,6 +10,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Restore;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.BackupSource;
+import blackboard.client.backup.HiddenSpace;
 import blackboard.client.context.ClientContext;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
@@ -40,6 +42,7 @@ final class Filling implements BackupSource {
   private static final long VERSIONS_AHEAD = 1_000_000_000;
 
   private static final long POLL_MILLIS = 200;
+  private static final long CHECK_MILLIS = 10_000;
   private static final Codec<SpaceSpec> SPECS = Codec.of(SpaceSpec.class);
 
   /** The point whose settings the space is made with. */
@@ -56,6 +59,7 @@ final class Filling implements BackupSource {
 
   private final ArrayDeque<CompletableFuture<?>> onTheirWay = new ArrayDeque<>();
   private OptionalInt spaceId = OptionalInt.empty();
+  private long checkDueMillis = Long.MIN_VALUE;
   private boolean isUntold;
   private boolean isPromoted;
   private boolean hasSentRest;
@@ -158,11 +162,36 @@ final class Filling implements BackupSource {
         .thenCompose(_ -> client.onLoop(() -> tellOrPause(space)))
         .thenCompose(_ -> client.map().exceptionally(_ -> client.knownMap().orElseThrow()))
         .thenCompose(map -> {
-          Promotion word = wordIn(map, space);
-          return held.fetchFor(word)
-              .map(end -> client.onLoop(() -> briefly(end, space)))
-              .orElse(completedFuture(true))
-              .thenRunAsync(() -> moveOn(word, map.level()), client.background);
+          ClusterMap.Space hidden = hiddenIn(map, space);
+          return isIntact(space, hidden.spec())
+              .thenCompose(
+                  isSo -> isSo ? readOn(space, hidden.promotion(), map) : completedFuture(true));
+        });
+  }
+
+  private CompletableFuture<Boolean> readOn(OpenSpace space, Promotion word, ClusterMap map) {
+    return held.fetchFor(word)
+        .map(end -> client.onLoop(() -> briefly(end, space)))
+        .orElse(completedFuture(true))
+        .thenRunAsync(() -> moveOn(word, map.level()), client.background)
+        .thenApply(_ -> true);
+  }
+
+  /**
+   * False while that is unknown, so the lag grows in an outage even if there is nothing to send.
+   */
+  private CompletableFuture<Boolean> isIntact(OpenSpace space, SpaceSpec hidden) {
+    if (space.partitions.millis() < checkDueMillis) return completedFuture(true);
+    return Futures.either(
+        HiddenSpace.requireIntact(space, hidden.firstVersion()),
+        _ -> {
+          checkDueMillis = space.partitions.millis() + CHECK_MILLIS;
+          return completedFuture(true);
+        },
+        failure -> {
+          if (!Futures.isRefusal(failure, Reason.UNAVAILABLE)) return failedFuture(failure);
+          waitsFor((Refused) Futures.cause(failure));
+          return completedFuture(false);
         });
   }
 
@@ -178,11 +207,17 @@ final class Filling implements BackupSource {
     return CompletableFuture.anyOf(end, space.partitions.pause(POLL_MILLIS)).thenApply(_ -> true);
   }
 
-  private Promotion wordIn(ClusterMap map, OpenSpace space) {
+  /** It finds out now what would otherwise fail the promotion. */
+  private ClusterMap.Space hiddenIn(ClusterMap map, OpenSpace space) {
     if (client.isClosed()) throw new Refused(Reason.UNAVAILABLE, "the client is closed");
-    return map.space(space.partitions.space)
-        .orElseThrow(() -> new Refused(Reason.UNAVAILABLE, "the cluster has dropped its space"))
-        .promotion();
+    ClusterMap.Space hidden =
+        map.space(space.partitions.space)
+            .orElseThrow(
+                () -> new Refused(Reason.UNAVAILABLE, "the cluster has dropped its space"));
+    if (map.roll().spent().mayOverlap(hidden.spec())) {
+      throw new Refused(Reason.EXPIRED, "a dropped space may have had its versions");
+    }
+    return hidden;
   }
 
   private void moveOn(Promotion word, FormatLevel level) {

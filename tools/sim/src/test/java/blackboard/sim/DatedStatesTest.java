@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.backup.Follower;
 import blackboard.backup.Point;
 import blackboard.backup.Replay;
-import blackboard.client.AsyncSpace;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.Promotion;
@@ -103,25 +102,35 @@ class DatedStatesTest extends FollowedLedger {
     for (int write : new int[] {0, 2, 22, 24}) assertRestoresRightly(write);
   }
 
-  @Test
-  void aStateThatClosedLateIsShownWithTheTimeUpToWhichItIsComplete() throws IOException {
-    startLate(new Script(3, 2, new Ledger(true, false)));
-    follow(USUAL);
-    script.await(script.clients.pause(script.spec, "debit", true));
-    script.runFor(2 * SECONDS);
-    script.await(script.space.write(new Debit(0, 1)));
-    script.runFor(600 * MILLIS);
-    writeFor(3);
-    script.await(script.clients.pause(script.spec, "debit", false));
-    writeFor(3);
+  /** Some of the pauses keep the follower from hearing that a version has closed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStateThatClosedLateIsShownWithTheTimeUpToWhichItIsComplete(boolean inRuns)
+      throws IOException {
+    startLate(new Script(3, 2, new Ledger(inRuns, false)));
+    var slow = new SimClients("slow", script.world, script.cluster);
+    slow.process.stepWallClock((now().toEpochMilli() - slow.process.epochMillis()) * MILLIS);
+    var restless = new Follower.Options(Duration.ofMillis(1), Duration.ofDays(1));
+    script.await(Follower.start(slow.operator(), "test", target, restless, slow.process, saved));
+    for (int i = 0; i < 8; i++) {
+      catchUp();
+      // A state in which nothing has changed is not saved.
+      for (int left = script.world.dice().nextInt(20, 60); left > 0; left--) {
+        var _ = script.space.write(new Account(0, left));
+        script.runFor(MILLIS);
+      }
+      slow.process.pause();
+      writeFor(2);
+      slow.process.resume();
+    }
 
+    assertThat(saved.points).anyMatch(it -> it.epochMillis() - it.askedMillis() > 1000);
     for (Point point : List.copyOf(saved.points)) {
       long due = confirmed.stream().filter(it -> it.isBefore(point.at().minusSeconds(1))).count();
-      assertThat(point.askedMillis()).isBetween(1L, point.epochMillis());
-      AsyncSpace copy = restore(Optional.of(point.instant()));
-      if (copy.spec().pausedRules().isEmpty()) {
-        assertThat(count(copy, Receipt.class)).isGreaterThanOrEqualTo(due);
-      }
+      long possible =
+          confirmed.stream().filter(it -> it.isBefore(point.instant().plusMillis(50))).count();
+      assertThat(count(restore(Optional.of(point.instant())), Receipt.class))
+          .isBetween(due, possible);
     }
   }
 

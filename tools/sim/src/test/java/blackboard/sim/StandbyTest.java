@@ -2,10 +2,12 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.backup.Follower;
 import blackboard.backup.Point;
+import blackboard.backup.Promoter;
 import blackboard.backup.Replay;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
@@ -13,6 +15,8 @@ import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.deploy.Dropping;
 import blackboard.core.limits.Tuning;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Promotion;
@@ -25,6 +29,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby owns its name, outlasts what passes, and is promoted only to its target's state. */
@@ -345,6 +350,99 @@ class StandbyTest extends FollowedLedger {
     away.process.resume();
 
     assertPromotedAsRestored();
+  }
+
+  /** With three nodes the control group is lost too, which spends every name's versions. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "7, 0", "7, 20"})
+  void aLossThatIsAcceptedInItsClusterLeavesNoHoleInIt(int nodes, int calmSeconds)
+      throws IOException {
+    start(AcceptedLossTest.unaudited(nodes, 2, new Ledger(false, true)));
+    Runnable kill = followUntilKilled(USUAL);
+    var _ = standBy(target);
+    transferFor(2 * SECONDS);
+    List<Integer> voters = script.placement(Group.CONTROL).replicas();
+    List<Integer> replicas =
+        hidden().orElseThrow().partitions().stream()
+            .map(
+                it -> it.replicas().stream().sorted(comparing(id -> !voters.contains(id))).toList())
+            .min(comparing(it -> it.stream().filter(voters::contains).count()))
+            .orElseThrow();
+    SimNode stale = script.cluster.node(replicas.getFirst());
+    List<Integer> lost = replicas.subList(1, 3);
+    assertThat(lost.stream().allMatch(voters::contains)).isEqualTo(nodes == 3);
+    stale.kill();
+    transferFor(3 * SECONDS);
+    catchUp();
+    kill.run();
+    script.runFor(2 * SECONDS);
+    lost.forEach(id -> script.cluster.node(id).destroy());
+    stale.start();
+    script.runFor(5 * SECONDS);
+    AcceptedLossTest.remove(script, lost);
+    script.runFor(calmSeconds * SECONDS);
+
+    script.await(Promoter.promote(client, "standby", Promotion.CAUGHT_UP, 50_000));
+    assertPromotedAsRestored();
+  }
+
+  @Test
+  void dropsOfOtherSpacesDoNotKeepItFromItsName() {
+    start(new Script(3, 1, new Ledger(false, true)));
+    follow(USUAL);
+    var _ = standBy(target);
+    transferFor(SECONDS);
+    script.runFor(2 * SECONDS);
+    for (int i = 0; i < 1030; i++) {
+      int id = script.await(script.clients.create("t" + i, new TreeSum(false), 1, false)).id();
+      script.await(client.change(token -> new ControlRequest.DropSpace(token, id)));
+    }
+    target.files().clear();
+
+    assertThat(count(promote(Promotion.AS_IT_IS), Receipt.class)).isEqualTo(50);
+  }
+
+  @Test
+  void afterALongOutageOfItsClusterAQuietOneHasToldItsLagAndCanBeForced() {
+    start(false);
+    Runnable kill = followUntilKilled(USUAL);
+    boolean[] isLost = {false};
+    var _ = standBy(target.failing(() -> isLost[0]));
+    script.runFor(2 * SECONDS);
+    isLost[0] = true;
+    script.await(script.space.write(new Receipt(1)));
+    catchUp();
+    kill.run();
+    long before = standbyNanos;
+    script.cluster.nodes().forEach(SimNode::kill);
+    isLost[0] = false;
+    script.runFor(100 * SECONDS);
+    assertThat(standbyNanos).isEqualTo(before);
+    script.cluster.nodes().forEach(SimNode::start);
+    script.runFor(30 * SECONDS);
+    target.files().clear();
+
+    assertThat(count(promote(Promotion.AS_IT_IS), Receipt.class)).isOne();
+  }
+
+  @Test
+  void itTakesNoRowsOfALevelThatItsClusterLacks() {
+    var second = new Script(3, 1, new Ledger(false, true), FormatLevel.FLOOR);
+    start(new Script(3, 2, new Ledger(false, true), FormatLevel.FLOOR));
+    follow(USUAL);
+    var standby = standBy(second.clients.operator(), target, second.clients.process);
+    second.runFor(2 * SECONDS);
+    script.finalizeUpgrade();
+    transferFor(SECONDS);
+    catchUp();
+    var promoted =
+        Promoter.promote(second.clients.operator(), "standby", Promotion.CAUGHT_UP, 50_000);
+    second.runFor(15 * SECONDS);
+    assertThat(promoted).isNotDone();
+    assertThat(caveats).singleElement().asString().contains("cluster finalize");
+
+    second.finalizeUpgrade();
+    assertThat(second.await(standby).number()).isEqualTo(saved.points.getLast().number());
   }
 
   /** Expected to fail: the clusters never talk, and a drill must not stop the original. */

@@ -307,7 +307,7 @@ public final class OperatorChanges {
     SpaceSpec old = spec(draft.map(), space);
     String name = old.finalName();
     refuseIfTaken(name, draft.map());
-    if (old.firstVersion() < draft.map().roll().spent().end(name)) {
+    if (draft.map().roll().spent().mayOverlap(old)) {
       throw new ControlRefusal(
           Why.CONFLICT,
           "a space was dropped meanwhile that may have had the same versions; restore again");

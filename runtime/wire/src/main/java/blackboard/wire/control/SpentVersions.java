@@ -37,6 +37,11 @@ public record SpentVersions(List<Name> names, long forgotten) {
         .reduce(forgotten, Math::max);
   }
 
+  /** Whether a space that is being restored has been overtaken, and so may not get its name. */
+  public boolean mayOverlap(SpaceSpec restoring) {
+    return restoring.firstVersion() < end(restoring.finalName());
+  }
+
   /**
    * Where a restored space starts that would go on at some version. It leaves out whole multiples
    * of {@link #PER_SPACE}, so that its jump can be told from {@link SkippedVersions}.
