@@ -75,6 +75,21 @@ class RowExpiryTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"FREE,1", "RUNS,1", "FREE,3", "LATER_TIER,3"})
+  void aLeapOfAllClocksDeletesNothingForAnHour(Pace pace, int nodes) {
+    Script script = new Script(nodes, 4, new History(pace, 7200, false));
+    script.await(script.space.write(txns(0, 100, now(script), 0)));
+    script.await(script.space.write(txns(100, 101, now(script).minusSeconds(7100), 0)));
+    for (long step : new long[] {86_400, -86_400, 86_400}) {
+      script.cluster.nodes().forEach(it -> it.process().stepWallClock(step * SECONDS));
+      script.runFor(1800 * SECONDS);
+      assertThat(script.readAll(Txn.class)).hasSize(100);
+    }
+    script.runFor(1900 * SECONDS);
+    assertThat(script.readAll(Txn.class)).isEmpty();
+  }
+
+  @ParameterizedTest
   @EnumSource(Pace.class)
   void anIdleSpaceDeletesRowsOfThatAgeAndNoOthers(Pace pace) {
     Script script = new Script(3, 4, new History(pace, 10, false));

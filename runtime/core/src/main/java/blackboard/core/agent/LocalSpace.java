@@ -330,6 +330,11 @@ final class LocalSpace implements Surroundings {
     return now + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
   }
 
+  @Override
+  public long expiryMillis() {
+    return clock.expiryMillis() + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
+  }
+
   /** Its partitions, if they need the {@link AgreedClock}. */
   List<Placement> waitingForInstants() {
     return waitsForInstants ? placements : List.of();

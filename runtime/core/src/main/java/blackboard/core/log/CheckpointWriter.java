@@ -20,7 +20,7 @@ public final class CheckpointWriter {
   private final byte[] meta;
   private final long id;
   private final String name;
-  private boolean ended;
+  private volatile boolean ended;
 
   // Only background jobs use these.
   private Disk.@Nullable File file;
@@ -43,7 +43,7 @@ public final class CheckpointWriter {
   /** Adds a piece. {@code written} runs when it has left memory, even if the disk was full. */
   public void add(byte[] piece, Runnable written) {
     if (!ended) {
-      chores.run(() -> write(piece), _ -> written.run());
+      chores.run(() -> { if (!ended) write(piece); }, _ -> written.run());
     }
   }
 

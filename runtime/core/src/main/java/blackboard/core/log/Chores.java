@@ -9,16 +9,19 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Slow file work, done in the background one job at a time and in the order it was asked for. */
+/** Slow file work, done in the background one job at a time and in the order it was asked for, but for small jobs that may go {@linkplain #ahead ahead}. */
 final class Chores {
   private static final long RETRY_MILLIS = 200;
 
-  private record Chore(Runnable job, Consumer<Boolean> done) {}
+  private record Chore(Runnable job, Consumer<Boolean> done, boolean isUrgent) {}
 
   private final Network loop;
   private final Executor background;
   private final Queue<Chore> queue = new ArrayDeque<>();
-  private final Stall stall = new Stall();
+  private final Queue<Chore> urgent = new ArrayDeque<>();
+private boolean isWorking;
+private boolean wasUrgent;
+private final Stall stall = new Stall();
   private long finishedCount;
   private boolean closed;
 
@@ -33,10 +36,14 @@ final class Chores {
 
   /** Tells {@code done}, on the loop thread, whether the disk had room for the job. */
   void run(Runnable job, Consumer<Boolean> done) {
-    queue.add(new Chore(job, done));
-    if (queue.size() == 1) {
-      startNext();
-    }
+    queue.add(new Chore(job, done, false));
+    startNext();
+  }
+
+  /** The same for a job that depends on no ordinary one. Such jobs keep their own order. */
+  void ahead(Runnable job, Consumer<Boolean> done) {
+    urgent.add(new Chore(job, done, true));
+    startNext();
   }
 
   /** Hands the loop thread the answer to a question that needs no room on the disk. */
@@ -51,7 +58,7 @@ final class Chores {
   }
 
   void tick(int millis) {
-    stall.tick(millis, !queue.isEmpty(), finishedCount);
+    stall.tick(millis, isWorking, finishedCount);
   }
 
   long stallMillis() {
@@ -63,8 +70,12 @@ final class Chores {
   }
 
   private void startNext() {
-    Chore chore = queue.peek();
-    if (chore != null && !closed) {
+    if (isWorking || closed) return;
+// They take turns, so that neither kind can starve the other.
+Chore chore = urgent.isEmpty() || (wasUrgent && !queue.isEmpty()) ? queue.poll() : urgent.poll();
+if (chore != null) {
+isWorking = true;
+wasUrgent = chore.isUrgent();
       background.execute(() -> loop.execute(attempt(chore)));
     }
   }
@@ -73,9 +84,9 @@ final class Chores {
   private Runnable attempt(Chore chore) {
     try {
       chore.job().run();
-      return () -> finish(true);
+      return () -> finish(chore, true);
     } catch (Disk.FullException _) {
-      return () -> finish(false);
+      return () -> finish(chore, false);
     } catch (RuntimeException failure) {
       return () -> {
         throw failure;
@@ -83,8 +94,8 @@ final class Chores {
     }
   }
 
-  private void finish(boolean hadRoom) {
-    Chore chore = queue.remove();
+  private void finish(Chore chore, boolean hadRoom) {
+isWorking = false;
     finishedCount++;
     startNext();
     if (!closed) {

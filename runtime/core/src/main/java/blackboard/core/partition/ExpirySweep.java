@@ -103,7 +103,7 @@ final class ExpirySweep {
     long startNanos = surroundings.nanos();
     var looking = new Batch(surroundings, context.store, startNanos, 0);
     Edit.Expire due =
-        table.walk.findDue(surroundings.epochMillis(), looking, table.queue.mostRows());
+        table.walk.findDue(surroundings.expiryMillis(), looking, table.queue.mostRows());
     long spentNanos = Math.min(surroundings.nanos() - startNanos, MOST_SPENT_NANOS);
     restEndMillis = context.clockMillis + millisToEarn(spentNanos);
     if (!due.rows().isEmpty()) table.queue.add(due);

@@ -17,7 +17,12 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
-  public long epochMillis() {
+public long expiryMillis() {
+return node.expiryMillis();
+}
+
+@Override
+public long epochMillis() {
     return node.epochMillis();
   }
 

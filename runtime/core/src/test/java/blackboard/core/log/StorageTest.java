@@ -448,6 +448,23 @@ class StorageTest {
   }
 
   @Test
+  void aMapWaitsForNoLongCopyAndAnAbandonedCopyWritesNoMore() {
+    CheckpointWriter copy = sureGroup(A, 10).receiveCheckpoint(20, 1, META);
+    int[] pieces = {0};
+    boolean[] isSaved = {false};
+    for (int i = 0; i < 1000; i++) copy.add(body(i), () -> pieces[0]++);
+    rig.storage.saveBlob("map", body(5), () -> isSaved[0] = true);
+    while (!isSaved[0]) assertThat(rig.step()).isTrue();
+    assertThat(pieces[0]).isLessThan(5);
+
+    copy.abandon();
+    String name = disk.list().stream().filter(CheckpointReader::isName).findAny().orElseThrow();
+    int length = disk.files.get(name).bytes.length;
+    while (pieces[0] < 990) assertThat(rig.step()).isTrue();
+    assertThat(disk.files.get(name).bytes).hasSize(length);
+  }
+
+  @Test
   void aBlobComesBackWholeOrNotAtAll() {
     rig.storage.saveBlob("map", body(5), () -> {});
     rig.settle();
