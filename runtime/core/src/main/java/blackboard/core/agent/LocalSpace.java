@@ -332,7 +332,8 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public long expiryMillis() {
-    return clock.expiryMillis() + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
+    return clock.expiryMillis()
+        + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
   }
 
   /** Its partitions, if they need the {@link AgreedClock}. */

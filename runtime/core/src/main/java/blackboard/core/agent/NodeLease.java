@@ -1,7 +1,5 @@
 package blackboard.core.agent;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import blackboard.core.host.Host;
 import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Codec;
@@ -21,8 +19,9 @@ import java.util.OptionalLong;
 final class NodeLease {
   private static final String BLOB = "lease";
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
+  private static final long MINUTE = 60_000;
   private static final long RENEW_MILLIS = 20_000;
-  private static final long SAVE_MILLIS = MINUTES.toMillis(5);
+  private static final long SAVE_MILLIS = 5 * MINUTE;
 
   /** What a node knows of its leaders just after a long pause is from before it. */
   private static final int BEATS_TO_TRUST_LEADERS = 10;
@@ -59,7 +58,7 @@ final class NodeLease {
   }
 
   boolean isOver() {
-    return isInForce && millisSince(last) >= MINUTES.toMillis(Departure.NODE_LEASE_MINUTES);
+    return isInForce && millisSince(last) >= Departure.NODE_LEASE_MINUTES * MINUTE;
   }
 
   /** A longer lease is granted only while the control group's nodes can be listing it too. */
@@ -67,7 +66,7 @@ final class NodeLease {
     long age = millisSince(last);
     return !isInForce
         || age <= 3 * RENEW_MILLIS
-        || (!isOver() && millis <= MINUTES.toMillis(Departure.ALL_LEASES_MINUTES) - age);
+        || (!isOver() && millis <= Departure.ALL_LEASES_MINUTES * MINUTE - age);
   }
 
   void follow(ClusterMap map) {

@@ -4,7 +4,6 @@ import blackboard.wire.FormatChange;
 import blackboard.wire.control.Departure;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps each {@link Departure} in the map for as long as it matters. The time is counted down in
@@ -28,7 +27,7 @@ final class Departures {
 
   void beat(MapDraft draft, long millis) {
     countedMillis = draft.map().roll().departures().isEmpty() ? 0 : countedMillis + millis;
-    if (countedMillis >= TimeUnit.MINUTES.toMillis(STEP_MINUTES)) {
+    if (countedMillis >= STEP_MINUTES * 60_000L) {
       countedMillis = 0;
       draft.edit(new MapDelta.AgeDepartures(STEP_MINUTES));
     }

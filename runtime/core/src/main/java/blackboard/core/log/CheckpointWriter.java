@@ -43,7 +43,11 @@ public final class CheckpointWriter {
   /** Adds a piece. {@code written} runs when it has left memory, even if the disk was full. */
   public void add(byte[] piece, Runnable written) {
     if (!ended) {
-      chores.run(() -> { if (!ended) write(piece); }, _ -> written.run());
+      chores.run(
+          () -> {
+            if (!ended) write(piece);
+          },
+          _ -> written.run());
     }
   }
 

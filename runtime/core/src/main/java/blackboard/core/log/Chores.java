@@ -9,7 +9,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Slow file work, done in the background one job at a time and in the order it was asked for, but for small jobs that may go {@linkplain #ahead ahead}. */
+/**
+ * Slow file work, done in the background one job at a time and in the order it was asked for, but
+ * for small jobs that may go {@linkplain #ahead ahead}.
+ */
 final class Chores {
   private static final long RETRY_MILLIS = 200;
 
@@ -19,9 +22,9 @@ final class Chores {
   private final Executor background;
   private final Queue<Chore> queue = new ArrayDeque<>();
   private final Queue<Chore> urgent = new ArrayDeque<>();
-private boolean isWorking;
-private boolean wasUrgent;
-private final Stall stall = new Stall();
+  private boolean isWorking;
+  private boolean wasUrgent;
+  private final Stall stall = new Stall();
   private long finishedCount;
   private boolean closed;
 
@@ -71,11 +74,12 @@ private final Stall stall = new Stall();
 
   private void startNext() {
     if (isWorking || closed) return;
-// They take turns, so that neither kind can starve the other.
-Chore chore = urgent.isEmpty() || (wasUrgent && !queue.isEmpty()) ? queue.poll() : urgent.poll();
-if (chore != null) {
-isWorking = true;
-wasUrgent = chore.isUrgent();
+    // They take turns, so that neither kind can starve the other.
+    Chore chore =
+        urgent.isEmpty() || (wasUrgent && !queue.isEmpty()) ? queue.poll() : urgent.poll();
+    if (chore != null) {
+      isWorking = true;
+      wasUrgent = chore.isUrgent();
       background.execute(() -> loop.execute(attempt(chore)));
     }
   }
@@ -95,7 +99,7 @@ wasUrgent = chore.isUrgent();
   }
 
   private void finish(Chore chore, boolean hadRoom) {
-isWorking = false;
+    isWorking = false;
     finishedCount++;
     startNext();
     if (!closed) {

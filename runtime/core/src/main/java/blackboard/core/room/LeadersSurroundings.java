@@ -17,12 +17,12 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
-public long expiryMillis() {
-return node.expiryMillis();
-}
+  public long expiryMillis() {
+    return node.expiryMillis();
+  }
 
-@Override
-public long epochMillis() {
+  @Override
+  public long epochMillis() {
     return node.epochMillis();
   }
 

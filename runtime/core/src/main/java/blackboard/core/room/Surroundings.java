@@ -23,10 +23,10 @@ public interface Surroundings {
   /** The wall clock. Only rules that wait for an instant depend on it. */
   long epochMillis();
 
-/** The same, but late after a leap, since an expired row cannot be brought back. */
-default long expiryMillis() {
-return epochMillis();
-}
+  /** The same, but late after a leap, since an expired row cannot be brought back. */
+  default long expiryMillis() {
+    return epochMillis();
+  }
 
   /** Changes every few dozen milliseconds, and costs far less to read than the clock. */
   default int pulse() {
