@@ -141,6 +141,38 @@ class HttpPoolTest {
         .anyMatch(it -> it.contains("ConnectException"));
   }
 
+  @Test
+  void timeInTheQueueCostsNoConnection() throws Exception {
+    var replies = new LinkedBlockingQueue<Integer>();
+    HttpPool.Listener listener = (status, _) -> replies.add(status);
+    var seconds = new AtomicInteger();
+    HttpPool narrow;
+    Socket only;
+    try (var port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      var service =
+          new ServiceClient(URI.create("http://127.0.0.1:" + port.getLocalPort()), Optional.empty());
+      narrow = new HttpPool(loop, service, 0, 1, () -> TimeUnit.SECONDS.toNanos(seconds.get()));
+      loop.execute(() -> narrow.get("/first", listener));
+      only = port.accept();
+    }
+    try (only) {
+      var lines = new BufferedReader(new InputStreamReader(only.getInputStream(), UTF_8));
+      byte[] reply = "HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n".getBytes(UTF_8);
+      assertThat(lines.readLine()).startsWith("GET /first");
+      loop.submit(() -> narrow.get("/second", listener)).get();
+      seconds.set(9);
+      only.getOutputStream().write(reply);
+      assertThat(lines.lines().anyMatch(it -> it.startsWith("GET /second"))).isTrue();
+      loop.submit(() -> narrow.get("/third", listener)).get();
+      seconds.set(35);
+      loop.submit(narrow::expire).get();
+      only.getOutputStream().write(reply);
+
+      assertThat(List.of(replies.take(), replies.take(), replies.take()))
+          .containsExactly(200, NoReply.NEVER_SENT.status(), 200);
+    }
+  }
+
   private String get(String target) {
     var reply = new CompletableFuture<String>();
     loop.execute(
