@@ -22,3 +22,8 @@ With a path, retracing the labels failed. **Without one, the answer was a wrong 
 | **A search that may wait has its own arrays** | Chosen. Most run on a new virtual thread, which had new arrays anyway. A search that may not wait is abandoned before it asks anything. |
 
 `NestedSearchTest` runs another lookup at each read of a cell. Before the fix it got 555 for a route of 390, and an exception with a path. The fix has not run on many machines, and its cost was not measured.
+
+## The check
+
+Another such path would again give wrong times in silence. So a climb now takes a number with its thread's arrays, and compares it whenever it uses its labels. One that has lost them fails with a 500.
+That is one comparison for each cell. `NestedSearchTest.aSearchThatLosesItsArraysFailsAndGivesNoWrongAnswer` nests lookups in tables that deny that they wait.

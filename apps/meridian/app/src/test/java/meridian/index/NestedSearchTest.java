@@ -16,11 +16,12 @@ class NestedSearchTest {
 
   private static final class Interrupted extends Interpreter {
     @Nullable Runnable other;
+    boolean admitsToWaiting = true;
     private boolean isInOther;
 
     @Override
     public boolean mayWait() {
-      return other != null && !isInOther;
+      return admitsToWaiting && other != null && !isInOther;
     }
 
     @Override
@@ -36,9 +37,7 @@ class NestedSearchTest {
 
   private final Random random = new Random(1);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anotherLookupAtEachReadChangesNoAnswer(boolean withPath) {
+  private Interrupted grid() {
     var edges = new EdgeList(4 * SIDE * SIDE);
     for (int vertex = 0; vertex < SIDE * SIDE; vertex++) {
       if ((vertex + 1) % SIDE != 0) edges.addBothWays(vertex, vertex + 1, 1 + random.nextInt(99));
@@ -46,6 +45,39 @@ class NestedSearchTest {
     }
     var space = new Interrupted();
     space.load(edges.toGraph(SIDE * SIDE), List.of(), new CellTree.Sizes(16, 4, 1000));
+    return space;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchThatLosesItsArraysFailsAndGivesNoWrongAnswer(boolean withPath) {
+    Interrupted space = grid();
+    space.admitsToWaiting = false;
+    var index = new RoadIndex(space);
+    int failures = 0;
+    for (int trip = 0; trip < 1000; trip++) {
+      long from = anyId();
+      long to = anyId();
+      space.other = null;
+      Route alone = index.route(from, to, withPath);
+      space.other =
+          () -> {
+            if (random.nextInt(8) == 0) index.route(anyId(), anyId(), true);
+          };
+      try {
+        assertThat(index.route(from, to, withPath)).usingRecursiveComparison().isEqualTo(alone);
+      } catch (IllegalStateException e) {
+        assertThat(e).hasMessageContaining("inside another");
+        failures++;
+      }
+    }
+    assertThat(failures).isBetween(1, 999);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherLookupAtEachReadChangesNoAnswer(boolean withPath) {
+    Interrupted space = grid();
     var index = new RoadIndex(space);
     for (int trip = 0; trip < 300; trip++) {
       long from = anyId();

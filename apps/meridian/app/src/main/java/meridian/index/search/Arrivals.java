@@ -95,12 +95,14 @@ final class Arrivals {
       return BEYOND;
     }
     CellRows parent = tables.cell(cell.parent);
+    int owner = scratch.take();
     long[] labels = scratch.unreached(parent);
     if (climbed != null) {
       System.arraycopy(climbed, 0, labels, 0, parent.size);
     }
     System.arraycopy(above, 0, labels, parent.own, above.length);
     Ascent ascent = cell.ascent(parent, tables);
+    scratch.requireOwner(owner);
     scratch.touched += Touch.forSweep(ascent, parent.narrowTimes(false));
     settleGroups(ascent.plan, ascent.width, parent.times(false), labels);
     long[] times = new long[ascent.width];

@@ -145,6 +145,9 @@ public final class Climb {
   private final boolean forward;
   private final Scratch scratch;
 
+  /** Its number as the owner of the scratch's labels, unless its steps are kept. */
+  private final int owner;
+
   /** The steps that an origin's earlier lookups have settled; else null. */
   private final KeptClimbs.@Nullable Kept kept;
 
@@ -167,6 +170,7 @@ public final class Climb {
     phantoms = tables.phantoms();
     this.forward = forward;
     this.scratch = scratch;
+    this.owner = scratch.take();
     this.kept = null;
     this.keptBound = 0;
     top = first(end, far);
@@ -179,6 +183,7 @@ public final class Climb {
     phantoms = tables.phantoms();
     this.forward = true;
     this.scratch = scratch;
+    this.owner = 0;
     this.kept = origin;
     this.keptBound = bound;
     long vertex = origin.origin().members()[0];
@@ -252,7 +257,14 @@ public final class Climb {
   }
 
   public Step top() {
+    requireOwnLabels();
     return top;
+  }
+
+  private void requireOwnLabels() {
+    if (kept == null) {
+      scratch.requireOwner(owner);
+    }
   }
 
   public long cell() {
@@ -280,7 +292,7 @@ public final class Climb {
   /** Settles the top cell, as far as labels below a bound go. */
   public void sweep(long bound) {
     if (kept == null) {
-      settle(top, bound);
+      settle(top(), bound);
     }
   }
 
@@ -291,7 +303,7 @@ public final class Climb {
 
   /** Moves on from a settled cell, unless none of its boundary has a label below the bound. */
   public boolean ascend(long bound) {
-    CellRows rows = top.rows;
+    CellRows rows = top().rows;
     long lowest = Times.NEVER;
     for (int vertex = rows.own; vertex < rows.real; vertex++) {
       lowest = Math.min(lowest, top.labels[vertex]);
@@ -302,6 +314,7 @@ public final class Climb {
     least = lowest;
     if (kept == null) {
       top = above(top);
+      requireOwnLabels();
     } else {
       Step known = kept.stepIn(rows.parent);
       top = known != null ? known : keep(above(top), kept);
@@ -322,6 +335,7 @@ public final class Climb {
 
   /** The arcs between the climb's vertex and one of a step's, in the order of travel. */
   public List<Hop> hops(Step from, int local) {
+    requireOwnLabels();
     List<Hop> hops = new ArrayList<>();
     Step step = from;
     int vertex = local;

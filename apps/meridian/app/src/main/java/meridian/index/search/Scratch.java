@@ -11,8 +11,8 @@ import meridian.rules.Times;
  * be half of all that a service allocates, and would push the index out of the processor's cache.
  */
 public final class Scratch {
-  private static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(Scratch::new);
-  private static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(Scratch::new);
+  private static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(() -> new Scratch(true));
+  private static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(() -> new Scratch(true));
 
   /** As many as a cell's name has room for. */
   private static final int LEVELS = 16;
@@ -26,7 +26,17 @@ public final class Scratch {
   /** Where the sums of {@link Touch} go. */
   int touched;
 
+  private final boolean isThreads;
+
+  /** How many searches have had a thread's labels. */
+  private int owner;
+
   public Scratch() {
+    this(false);
+  }
+
+  private Scratch(boolean isThreads) {
+    this.isThreads = isThreads;
     Arrays.fill(labelsByLevel, EMPTY);
   }
 
@@ -44,6 +54,18 @@ public final class Scratch {
    */
   private static Scratch of(ThreadLocal<Scratch> threads, Tables tables) {
     return tables.mayWait() ? new Scratch() : threads.get();
+  }
+
+  /** Takes the labels from any earlier search, and gives the number for {@link #requireOwner}. */
+  int take() {
+    return isThreads ? ++owner : owner;
+  }
+
+  /** Overwritten labels would give a wrong time without any sign of it. */
+  void requireOwner(int number) {
+    if (number != owner) {
+      throw new IllegalStateException("a search has run inside another, and taken its arrays");
+    }
   }
 
   /** Labels for a cell, none of them reached. The array may be longer than the cell needs. */
