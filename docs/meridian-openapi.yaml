@@ -616,9 +616,9 @@ paths:
     get:
       operationId: ready
       security: []
-      summary: Whether a graph, or else a timetable, is loaded and the cache is warm.
+      summary: Whether a graph, or else a timetable, is loaded, the cache is warm, and the service keeps up with its twins.
       responses:
-        "200": { description: Both are so. }
+        "200": { description: All are so. }
         "503": { $ref: "#/components/responses/Error" }
   /metrics:
     get:

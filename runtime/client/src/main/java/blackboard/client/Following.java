@@ -5,13 +5,17 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.context.OpenSpace;
+import blackboard.client.mirror.Anchors;
 import blackboard.client.mirror.Inflow;
 import blackboard.client.mirror.Stride;
 import blackboard.client.mirror.Subscription;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.Router;
 import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,11 +27,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a mirror's tables from one version to a later one. Each partition's leader pushes what
  * every version changed, so a step usually sends nothing. Where a push is missing, the step goes to
- * the newest version instead and reads that partition's changes from any of its replicas.
+ * the newest version instead and reads that partition's changes from any of its replicas: since the
+ * last push if they still have that version, and else since the mirror's {@link Anchors anchor}.
  *
  * <p>A cached row is shown at a later version only if its partition's changes are known all the way
  * there. A step takes every key of a partition that it did not follow to have changed, so that
@@ -49,7 +56,11 @@ final class Following {
   /** A mirror that is further behind goes straight to the newest version. */
   private static final int MOST_BEHIND = 4;
 
+  /** A gap's end may be dropped before it is pinned. So many later ones are tried. */
+  private static final int MOST_TARGETS = 20;
+
   private static final long PIN_MILLIS = 15_000;
+  private static final long REPIN_MILLIS = 5000;
   private static final long LEAST_ROOM_BYTES = 16 << 20;
 
   private final Mirror mirror;
@@ -57,6 +68,10 @@ final class Following {
   private final long subscriber;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<Inflow> inflows = new ArrayList<>();
+  private final Anchors anchors;
+
+  /** For each partition, a replica that has both ends of its last gap. On the loop thread. */
+  private final Router.SameReplica[] bridgers;
 
   /** The last few announcements. Only they count the parked tasks of resting partitions. */
   private final ConcurrentSkipListMap<Long, Reply.Version> announcements =
@@ -69,6 +84,8 @@ final class Following {
     this.mirror = mirror;
     this.open = mirror.space.open;
     this.subscriber = open.client.random.nextLong();
+    anchors = new Anchors(open, subscriber, shown);
+    bridgers = new Router.SameReplica[open.partitions.count];
     int[] types = typeIds();
     var room = new AtomicLong(Math.max(LEAST_ROOM_BYTES, mirror.maxBytes / 8));
     for (int partition = 0; partition < open.partitions.count; partition++) {
@@ -105,6 +122,7 @@ final class Following {
         open.client.onLoop(() -> {
           open.partitions.listen(subscriber, null);
           subscriptions.forEach(Subscription::close);
+          anchors.close();
           inflows.forEach(inflow -> inflow.passed(Long.MAX_VALUE));
           return completedFuture(true);
         });
@@ -112,6 +130,11 @@ final class Following {
 
   Subscription subscription(int partition) {
     return subscriptions.get(partition);
+  }
+
+  /** Any other might lack the older end, and send whole rows. On the loop thread. */
+  Router.@Nullable SameReplica bridger(int partition) {
+    return bridgers[partition];
   }
 
   void leaveIdlePartitions() {
@@ -125,6 +148,11 @@ final class Following {
   void heard(Reply.Version announcement) {
     announcements.put(announcement.version(), announcement);
     announcements.headMap(announcement.version() - MOST_BEHIND).clear();
+  }
+
+  /** Call it between steps: after each, and every second while there are none. */
+  void showing(long version) {
+    anchors.review(version, this::holdsKeysOf);
   }
 
   /** Lets the subscriptions rest that have long been of no use, and returns all that rest. */
@@ -158,6 +186,8 @@ final class Following {
     return new Step(old, announced).run();
   }
 
+  private record Bridge(List<Stride> path, boolean isEndGone) {}
+
   private final class Step {
     private final MirrorView old;
     private final Supplier<Reply.Version> announced;
@@ -168,6 +198,7 @@ final class Following {
 
     private volatile long target;
     private volatile boolean over;
+    private volatile boolean hasGap;
 
     Step(MirrorView old, Supplier<Reply.Version> announced) {
       this.old = old;
@@ -201,9 +232,15 @@ final class Following {
 
     private void hurry() {
       if (over) return;
+      keepEnds();
+      inflows.forEach(Inflow::giveUp);
+    }
+
+    private void keepEnds() {
+      if (over || open.client.isClosed()) return;
       pin(old.version());
       pin(target);
-      inflows.forEach(Inflow::giveUp);
+      open.client.network.schedule(REPIN_MILLIS, this::keepEnds);
     }
 
     /** Holders take turns, so that both ends of a step stay pinned. On the loop thread. */
@@ -220,12 +257,27 @@ final class Following {
         return advance(
             target == landmark.version() ? landmark : new Reply.Version(target, parked), pushed);
       }
-      Reply.Version newest = announced.get();
-      target = newest.version();
+      return bridgeTo(announced.get(), MOST_TARGETS);
+    }
+
+    /** To go on towards a version that is gone would take every row as changed, and fetch none. */
+    private CompletableFuture<MirrorView> bridgeTo(Reply.Version to, int triesLeft) {
+      target = to.version();
+      hasGap = true;
       List<List<Stride>> begun = paths();
       return open.client
-          .onLoop(() -> open.partitions.onAll(p -> bridge(p, begun.get(p), newest)))
-          .thenComposeAsync(whole -> advance(newest, whole), open.client.background);
+          .onLoop(() -> open.partitions.onAll(p -> bridge(p, begun.get(p), to.version())))
+          .thenCompose(bridges -> {
+            boolean isGone = bridges.stream().anyMatch(Bridge::isEndGone) && triesLeft > 1;
+            List<List<Stride>> whole = bridges.stream().map(Bridge::path).toList();
+            return (isGone ? mirror.space.latestVersion(0, Duration.ZERO) : completedFuture(to))
+                .thenComposeAsync(
+                    later ->
+                        later.version() > to.version()
+                            ? bridgeTo(later, triesLeft - 1)
+                            : advance(to, whole),
+                    open.client.background);
+          });
     }
 
     private List<List<Stride>> paths() {
@@ -243,40 +295,61 @@ final class Following {
     }
 
     /** Ends a path at a version, by asking which keys changed in the gap. On the loop thread. */
-    private CompletableFuture<List<Stride>> bridge(
-        int partition, List<Stride> path, Reply.Version to) {
-      if (end(path) == to.version()) return completedFuture(path);
-      // The next step may have a gap here too.
-      var pin = new Request.Pin(to.version(), subscriber + 3 + to.version() % 2, PIN_MILLIS);
-      var _ = open.partitions.read(partition, pin, Reply.class, STEP_MILLIS);
+    private CompletableFuture<Bridge> bridge(int partition, List<Stride> path, long to) {
+      long start = end(path);
+      if (start == to) return completedFuture(new Bridge(path, false));
+      CompletableFuture<Boolean> isKept = anchors.keepTarget(partition, to);
+      bridgers[partition] = new Router.SameReplica();
+      List<Long> bases =
+          Stream.concat(Stream.of(start), anchors.of(partition).stream()).distinct().toList();
       return Futures.all(
               Arrays.stream(mirror.tables)
-                  .map(table -> table.typeId)
-                  .map(type ->
-                      changed(partition, new Request.Changes(to.version(), end(path), type)))
+                  .map(table -> difference(partition, table.typeId, to, bases))
                   .toList())
-          .thenApplyAsync(
-              changed -> {
+          .thenComposeAsync(
+              differences -> {
                 List<Stride> whole = new ArrayList<>(path);
-                whole.add(new Stride(to, changed));
-                return whole;
+                whole.add(new Stride(start, to, differences));
+                boolean isKnown = differences.stream().allMatch(Optional::isPresent);
+                return (isKnown ? completedFuture(true) : isKept)
+                    .thenApply(kept -> new Bridge(whole, !kept));
               },
               open.client.background);
     }
 
-    private CompletableFuture<Optional<Reply.Changed>> changed(
-        int partition, Request.Changes request) {
-      if (request.type() < 0) return completedFuture(Optional.empty());
+    /** Compares a version with the first of some earlier ones that a replica still has. */
+    private CompletableFuture<Optional<Stride.Difference>> difference(
+        int partition, int type, long to, List<Long> bases) {
+      if (type < 0 || bases.isEmpty()) return completedFuture(Optional.empty());
+      var request = new Request.Changes(to, bases.getFirst(), type);
       return open.partitions
-          .read(partition, request, Reply.Changed.class, STEP_MILLIS)
-          .thenApply(Optional::of)
+          .readAt(bridger(partition), partition, request, Reply.Changed.class, Timings.CALL_MILLIS)
+          .thenApply(changed -> Optional.of(new Stride.Difference(request.since(), changed.keys())))
           .exceptionallyCompose(failure ->
               Futures.isRefusal(failure, Reason.EXPIRED)
-                  ? completedFuture(Optional.empty())
+                  ? open.client.onLoop(
+                      () -> difference(partition, type, to, bases.subList(1, bases.size())))
                   : failedFuture(failure));
     }
 
+    /** On the loop thread. */
+    private CompletableFuture<Long> parked(int partition, Stride last) {
+      if (last.parked != Stride.UNCOUNTED) return completedFuture(last.parked);
+      var pin = new Request.Pin(last.version, subscriber + 1, PIN_MILLIS);
+      return open.partitions
+          .read(partition, pin, Reply.Version.class, STEP_MILLIS)
+          .thenApply(Reply.Version::parked);
+    }
+
     private CompletableFuture<MirrorView> advance(Reply.Version next, List<List<Stride>> paths) {
+      if (next.parked() == Stride.UNCOUNTED) {
+        return open.client
+            .onLoop(() -> open.partitions.onAll(p -> parked(p, paths.get(p).getLast())))
+            .thenApply(counts -> counts.stream().mapToLong(count -> count).sum())
+            .thenComposeAsync(
+                count -> advance(new Reply.Version(next.version(), count), paths),
+                open.client.background);
+      }
       List<CompletableFuture<Void>> late =
           paths.stream()
               .filter(path -> !path.stream().allMatch(stride -> stride.prepared))
@@ -289,10 +362,11 @@ final class Following {
 
     private CompletableFuture<MirrorView> install(Reply.Version next, List<List<Stride>> paths) {
       MirrorTable.Epoch[] epochs = mirror.epochs(next.version());
+      var how =
+          new MirrorTable.Advance(paths, hasGap, mirror.roomForReplacedRows(), REFETCH_MILLIS);
       List<CompletableFuture<Boolean>> warming =
           IntStream.range(0, epochs.length)
-              .mapToObj(
-                  i -> mirror.tables[i].advance(old.epochs[i], epochs[i], paths, REFETCH_MILLIS))
+              .mapToObj(i -> mirror.tables[i].advance(old.epochs[i], epochs[i], how))
               .toList();
       inflows.forEach(inflow -> inflow.passed(next.version()));
       // A mirror that skips versions makes each row once for them all.

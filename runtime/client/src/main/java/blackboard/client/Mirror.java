@@ -6,8 +6,11 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.context.CallContext;
 import blackboard.client.context.OpenSpace;
+import blackboard.client.mirror.FetchLine;
+import blackboard.client.mirror.Lane;
 import blackboard.client.mirror.LateRows;
 import blackboard.client.mirror.SharedWaits;
+import blackboard.client.mirror.Stride;
 import blackboard.client.transport.Deadlines;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
@@ -18,14 +21,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mirror implements AutoCloseable {
   private static final Duration POLL = Duration.ofSeconds(1);
+
+  /** A cluster that answers no poll for so long may announce nothing more. */
+  private static final Duration SILENCE = POLL.multipliedBy(2);
 
   /**
    * A free-running space makes a version only when somebody asks, which a mirror does this often.
@@ -85,9 +97,13 @@ public final class Mirror implements AutoCloseable {
   private Consumer<MirrorView> viewListener = _ -> {};
   private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
   private volatile BiPredicate<Class<?>, Long> unwanted = (_, _) -> false;
+  private volatile BiFunction<Class<?>, Long, Optional<Lane>> lanes = (_, _) -> Optional.empty();
+  private final Map<Lane, FetchLine> lines = new EnumMap<>(Lane.class);
+  private final FetchLine.RoundTrip roundTrip = new FetchLine.RoundTrip();
   private volatile boolean hasEvicted;
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
+  private volatile long announcedMillis;
   private volatile @Nullable Following following;
   private volatile DigestCache[] shelves = {};
 
@@ -97,7 +113,10 @@ public final class Mirror implements AutoCloseable {
     this.space = new AsyncSpace(space.context.withoutGoal());
     this.open = space.open;
     this.maxBytes = maxBytes;
-    this.waking = waking;
+    this.waking = job -> wake(waking, job);
+    for (Lane lane : Lane.values()) {
+      lines.put(lane, new FetchLine(open.client.network, lane.manners, roundTrip));
+    }
     this.oldViews = new OldViews(() -> this.maxBytes / 3);
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
@@ -108,6 +127,19 @@ public final class Mirror implements AutoCloseable {
             .toArray(MirrorTable[]::new);
   }
 
+  /** One job may end the waits of many, so it runs even if the user's executor is full or shut. */
+  private void wake(Executor executor, Runnable job) {
+    try {
+      executor.execute(job);
+    } catch (RuntimeException _) {
+      try {
+        open.client.background.execute(job);
+      } catch (RejectedExecutionException _) {
+        job.run();
+      }
+    }
+  }
+
   static Mirror start(AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes) {
     return Futures.await(open(space, maxBytes, classes, ForkJoinPool.commonPool()));
   }
@@ -115,7 +147,8 @@ public final class Mirror implements AutoCloseable {
   /**
    * As {@link Space#mirror}, without blocking.
    *
-   * @param waking completes the futures of those who wait for a view
+   * @param waking completes the futures of those who wait for a view; if it rejects one, the
+   *     client's own threads do
    */
   public static CompletableFuture<Mirror> open(
       AsyncSpace space, long maxBytes, List<Class<? extends Record>> tables, Executor waking) {
@@ -132,13 +165,16 @@ public final class Mirror implements AutoCloseable {
   }
 
   private CompletableFuture<Mirror> begin() {
+    long askedMillis = open.partitions.millis();
     return space
         .latestVersion(0, Duration.ZERO)
+        .whenComplete((_, _) -> roundTrip.note(askedMillis, open.partitions.millis() - askedMillis))
         .thenCompose(this::firstVersion)
         .thenCompose(first ->
             open.client.onLoop(() -> {
               latest = new MirrorView(this, first, epochs(first.version()));
               announced = first;
+              announcedMillis = open.partitions.millis();
               following = new Following(this, first.version());
               following().start();
               listen();
@@ -213,10 +249,34 @@ public final class Mirror implements AutoCloseable {
 
   /**
    * Names, by table and integer key, the rows to hold only in passing from now on. They take at
-   * most a sixth of the cache, give way to all others, and go after ten seconds unread.
+   * most a sixth of the cache, give way to all others, and go after ten seconds unread. No view
+   * waits for them: one whose change was not pushed is a miss in the next.
    */
   public void holdInPassing(BiPredicate<Class<?>, Long> keys) {
     passing = keys;
+  }
+
+  /** Names the keys whose misses must not hold up the pushes, with the lane in which each waits. */
+  @Internal
+  public void fetchInLanes(BiFunction<Class<?>, Long, Optional<Lane>> keys) {
+    lanes = keys;
+  }
+
+  @Nullable Lane laneOf(Class<?> table, Key key, boolean insists) {
+    return lanes.apply(table, key.high()).map(it -> insists ? Lane.INSISTING : it).orElse(null);
+  }
+
+  FetchLine line(Lane lane) {
+    return Objects.requireNonNull(lines.get(lane));
+  }
+
+  boolean areLanesCrowded() {
+    return lines.values().stream().anyMatch(FetchLine::isCrowded);
+  }
+
+  /** With these, all rows take a third more than the bound, as they may while views are held. */
+  AtomicLong roomForReplacedRows() {
+    return new AtomicLong(maxBytes / 3 + Math.clamp(maxBytes - sizeBytes(), 0, Long.MAX_VALUE / 2));
   }
 
   /**
@@ -256,7 +316,8 @@ public final class Mirror implements AutoCloseable {
   }
 
   /**
-   * The same, completed by the given executor. Work that it does at once holds up other callers.
+   * The same, completed by the given executor. Work that it does at once holds up other callers. If
+   * it rejects the task, the future fails with its exception.
    */
   public CompletableFuture<MirrorView> fresh(Duration wait, Executor completing) {
     return freshWaits.await(wait, completing);
@@ -417,19 +478,40 @@ public final class Mirror implements AutoCloseable {
       digestSecond = now;
     }
     following().adoptDeployedTables();
+    if (!stepping.get()) following().showing(Objects.requireNonNull(latest).version());
     Futures.when(
         Futures.guarded(() -> after(announced.version())),
         newest -> {
-          if (newest.version() > announced.version()) {
-            following().heard(newest);
-            announced = newest;
-          }
+          announcedMillis = open.partitions.millis();
+          announce(newest);
           if (!stepping.get()) trouble = "";
           listen();
           release();
           follow();
         },
         failure -> stumble(failure, this::listen));
+  }
+
+  /**
+   * Tells of a version that another mirror of this space has shown. While the cluster announces
+   * none, this one then goes there by the pushes that it has and by the replicas that are left.
+   */
+  @Internal
+  public void hearOf(long version) {
+    if (version <= announced.version()) return;
+    open.client.network.execute(() -> {
+      if (open.partitions.millis() - announcedMillis > SILENCE.toMillis()) {
+        announce(new Reply.Version(version, Stride.UNCOUNTED));
+        follow();
+      }
+    });
+  }
+
+  private synchronized void announce(Reply.Version newest) {
+    if (newest.version() > announced.version()) {
+      following().heard(newest);
+      announced = newest;
+    }
   }
 
   /** Takes steps, one at a time, for as long as the view is behind. */
@@ -454,6 +536,7 @@ public final class Mirror implements AutoCloseable {
         Futures.guarded(() -> following().step(Objects.requireNonNull(latest), () -> announced)),
         view -> {
           publish(view);
+          following().showing(view.version());
           TimelineFile.OWN.note(
               "view", view.version(), (open.client.network.nanos() - startNanos) / 1000);
           stepping.set(false);

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.context.OpenSpace;
+import blackboard.client.mirror.FetchLine;
 import blackboard.client.mirror.Guests;
 import blackboard.client.mirror.KeyRows;
+import blackboard.client.mirror.Lane;
 import blackboard.client.mirror.LateChanges;
 import blackboard.client.mirror.Patching;
 import blackboard.client.mirror.RowsByKey;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,7 @@ final class MirrorTable {
   static final class Epoch {
     final long version;
     private final Map<Key, KeyRows<Object>> replaced = new ConcurrentHashMap<>();
-    private final Map<Key, CompletableFuture<KeyRows<Object>>> loading = new HashMap<>();
+    private final Map<Order, CompletableFuture<KeyRows<Object>>> loading = new HashMap<>();
 
     /** For each partition, the keys that changed on the way to the next epoch. */
     private @Nullable List<List<Stride.Names>> changes;
@@ -75,9 +77,34 @@ final class MirrorTable {
     }
   }
 
-  /** A key to fetch, and the rows that it had, which a patch may be sent against. */
+  /** A key to fetch: at once, or else in a lane. No reader waits in a slower lane than its own. */
+  private record Order(Key key, @Nullable Lane lane) {}
+
+  /**
+   * An order, and how its rows are made.
+   *
+   * @param before the rows that the key had, unless they are of no use
+   * @param since a version at which it had those, if patches may be sent against them; else -1
+   */
   private record Wanted(
-      Key key, @Nullable KeyRows<Object> before, CompletableFuture<KeyRows<Object>> rows) {}
+      Order order, @Nullable Patching before, long since, CompletableFuture<KeyRows<Object>> rows) {
+    Key key() {
+      return order.key;
+    }
+  }
+
+  /** The keys that can share a request. */
+  private record Batch(int partition, @Nullable Lane lane, long since) {}
+
+  /**
+   * How an epoch ends.
+   *
+   * @param paths one for each partition
+   * @param hasGap whether pushes came too late, so that the guests which change are dropped
+   * @param roomBytes for the rows that are replaced without being known to have changed
+   */
+  record Advance(
+      List<List<Stride>> paths, boolean hasGap, AtomicLong roomBytes, long timeoutMillis) {}
 
   final Types.Binding binding;
   final Class<?> recordClass;
@@ -161,25 +188,42 @@ final class MirrorTable {
   }
 
   /** Fetches keys that were missed. A key that is already on its way is not asked for again. */
-  List<CompletableFuture<KeyRows<Object>>> load(List<Key> keys, Epoch epoch, long timeoutMillis) {
+  List<CompletableFuture<KeyRows<Object>>> load(
+      List<Key> keys, Epoch epoch, boolean insists, long timeoutMillis) {
     List<CompletableFuture<KeyRows<Object>>> results = new ArrayList<>();
     List<Wanted> wanted = new ArrayList<>();
     synchronized (this) {
       for (Key key : keys) {
         KeyRows<Object> arrived = cached(key, epoch);
-        results.add(arrived != null ? completedFuture(arrived) : want(key, null, epoch, wanted));
+        if (arrived != null) {
+          results.add(completedFuture(arrived));
+        } else {
+          var order = new Order(key, mirror.laneOf(recordClass, key, insists));
+          results.add(wantMissed(order, epoch, wanted));
+        }
       }
     }
-    fetch(wanted, epoch, -1, timeoutMillis);
+    fetch(wanted, epoch, timeoutMillis);
     return results;
   }
 
+  /** Rows that change in every version may always arrive outdated, but can then be patched. */
+  private CompletableFuture<KeyRows<Object>> wantMissed(
+      Order order, Epoch epoch, List<Wanted> wanted) {
+    KeyRows<Object> outdated = cache.get(order.key);
+    if (outdated == null || outdated.throughVersion >= epoch.version) {
+      return want(order, null, -1, epoch, wanted);
+    }
+    long since = outdated.takesPatches() ? outdated.throughVersion : -1;
+    return want(order, Patching.of(List.of(), order.key, outdated), since, epoch, wanted);
+  }
+
   private CompletableFuture<KeyRows<Object>> want(
-      Key key, @Nullable KeyRows<Object> before, Epoch epoch, List<Wanted> wanted) {
+      Order order, @Nullable Patching before, long since, Epoch epoch, List<Wanted> wanted) {
     return epoch.loading.computeIfAbsent(
-        key,
+        order,
         _ -> {
-          wanted.add(new Wanted(key, before, new CompletableFuture<>()));
+          wanted.add(new Wanted(order, before, since, new CompletableFuture<>()));
           return wanted.getLast().rows();
         });
   }
@@ -212,47 +256,71 @@ final class MirrorTable {
    * Ends an epoch, by one path for each partition. It replaces the rows that have changed, and
    * starts to fetch the warm ones that the paths do not give.
    */
-  CompletableFuture<Boolean> advance(
-      Epoch old, Epoch next, List<List<Stride>> paths, long timeoutMillis) {
-    List<List<Stride.Part>> parts = paths.stream().map(this::parts).toList();
-    List<Wanted> patched = new ArrayList<>();
-    List<Wanted> whole = new ArrayList<>();
-    List<CompletableFuture<KeyRows<Object>>> warming = new ArrayList<>();
+  CompletableFuture<Boolean> advance(Epoch old, Epoch next, Advance how) {
+    List<List<Stride.Part>> parts = how.paths.stream().map(this::parts).toList();
+    List<Wanted> wanted = new ArrayList<>();
     synchronized (this) {
       old.changes =
           parts.stream().map(path -> path.stream().map(part -> part.names).toList()).toList();
       old.next = next;
       List<List<KeyRows<Object>>> changed = changedRows(parts);
       for (int partition = 0; partition < parts.size(); partition++) {
-        lateChanges.get(partition).follow(old.version, parts.get(partition));
+        List<Stride.Part> path = parts.get(partition);
+        lateChanges.get(partition).follow(old.version, path);
         for (KeyRows<Object> rows : changed.get(partition)) {
           Key key = rows.key();
-          boolean current = rows.covers(old.version);
+          KeyRows<Object> current = rows.covers(old.version) ? rows : null;
           unfollow(rows);
-          if (current) {
-            rows.throughVersion = old.version;
-            old.replaced.put(key, rows);
-            old.replacedBytes += rows.weightBytes;
-          }
-          if (!isWarm(rows)) {
+          if (current != null) leave(current, old, path.getLast(), how);
+          if (!isWarm(rows) || (how.hasGap && guests.contains(key))) {
             evict(key);
             continue;
           }
-          KeyRows<Object> made =
-              Patching.along(parts.get(partition), key, current ? rows : null, binding.codec());
+          KeyRows<Object> made = Patching.along(path, key, current, binding.codec());
           if (made != null) {
             put(made, rows);
           } else if (!mirror.refetches(recordClass, key)) {
             evict(key);
-          } else {
-            warming.add(want(key, rows, next, current && rows.takesPatches() ? patched : whole));
+          } else if (!guests.contains(key)) {
+            var order = new Order(key, how.hasGap ? Lane.CATCHING_UP : null);
+            wantAgain(order, current, path, old.version, next, wanted);
           }
         }
       }
     }
-    fetch(patched, next, old.version, timeoutMillis);
-    fetch(whole, next, -1, timeoutMillis);
-    return Futures.ended(warming);
+    fetch(wanted, next, how.timeoutMillis);
+    return Futures.ended(wanted.stream().map(Wanted::rows).toList());
+  }
+
+  /** When all rows are fetched again, the heap may have no room for the old ones beside them. */
+  private static void leave(KeyRows<Object> rows, Epoch old, Stride.Part last, Advance how) {
+    rows.throughVersion = old.version;
+    if (!last.differing.isUnknown() || how.roomBytes.addAndGet(-rows.weightBytes) >= 0) {
+      old.replaced.put(rows.key(), rows);
+      old.replacedBytes += rows.weightBytes;
+    }
+  }
+
+  /** Asks for patches since the latest version at which both the mirror and a replica have rows. */
+  private void wantAgain(
+      Order order,
+      @Nullable KeyRows<Object> current,
+      List<Stride.Part> path,
+      long shown,
+      Epoch next,
+      List<Wanted> wanted) {
+    Stride.Part last = path.getLast();
+    Patching before = null;
+    long since = last.since;
+    if (since >= 0 && !last.names.isUnknown()) {
+      before = Patching.of(path.subList(0, path.size() - 1), order.key, current);
+    }
+    // Rows that may not have changed at all are fetched as if for the first time.
+    if (before == null && !last.differing.isUnknown()) {
+      before = Patching.of(List.of(), order.key, current);
+      if (current == null || !current.covers(since)) since = shown;
+    }
+    var _ = want(order, before, before != null && before.takesPatches() ? since : -1, next, wanted);
   }
 
   /** For each partition, the cached rows that its path may have changed, once each. */
@@ -276,9 +344,18 @@ final class MirrorTable {
     }
     for (KeyRows<Object> rows : unknown.isEmpty() ? List.<KeyRows<Object>>of() : cache.values()) {
       int partition = partitionOf(rows.key());
-      if (unknown.get(partition)) changed.get(partition).add(rows);
+      if (unknown.get(partition) && !isAsAtAnchor(rows, paths.get(partition).getLast())) {
+        changed.get(partition).add(rows);
+      }
     }
     return changed;
+  }
+
+  private static boolean isAsAtAnchor(KeyRows<Object> rows, Stride.Part gap) {
+    return gap.names.isUnknown()
+        && rows.followed
+        && rows.covers(gap.since)
+        && !gap.differing.mayInclude(rows.key());
   }
 
   private boolean differs(List<List<Stride.Names>> changes, Key key) {
@@ -289,13 +366,40 @@ final class MirrorTable {
     return binding.type().partitionOf(key, open.partitions.count);
   }
 
-  private void fetch(List<Wanted> wanted, Epoch epoch, long since, long timeoutMillis) {
-    Map<Integer, List<Wanted>> byPartition =
-        wanted.stream().collect(Collectors.groupingBy(each -> partitionOf(each.key())));
-    byPartition.forEach((partition, keys) -> {
-      mirror.following().subscription(partition).need();
-      fetch(partition, keys, new ArrayList<>(), Long.MIN_VALUE, epoch, since, timeoutMillis);
+  private void fetch(List<Wanted> wanted, Epoch epoch, long timeoutMillis) {
+    Map<Batch, List<Wanted>> batches = new LinkedHashMap<>();
+    for (Wanted one : wanted) {
+      var batch = new Batch(partitionOf(one.key()), one.order.lane, one.since);
+      batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(one);
+    }
+    batches.forEach((batch, all) -> {
+      if (batch.lane == null) {
+        var _ = send(batch, all, epoch, timeoutMillis);
+      } else {
+        queue(mirror.line(batch.lane), batch, all, epoch, timeoutMillis);
+      }
     });
+  }
+
+  private void queue(FetchLine line, Batch batch, List<Wanted> all, Epoch epoch, long millis) {
+    CompletableFuture<Boolean> unlessClosed =
+        open.client.onLoop(() -> {
+          line.add(
+              epoch.version,
+              all,
+              millis,
+              some -> send(batch, some, epoch, millis),
+              (rest, why) -> fail(rest, epoch, why));
+          return Futures.ended(all.stream().map(Wanted::rows).toList());
+        });
+    Futures.when(unlessClosed, _ -> {}, why -> fail(all, epoch, why));
+  }
+
+  private CompletableFuture<?> send(Batch batch, List<Wanted> some, Epoch epoch, long millis) {
+    mirror.following().subscription(batch.partition).need();
+    fetch(batch.partition, some, new ArrayList<>(), Long.MIN_VALUE, epoch, batch.since, millis);
+    return CompletableFuture.allOf(
+        some.stream().map(Wanted::rows).toArray(CompletableFuture<?>[]::new));
   }
 
   /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
@@ -308,13 +412,19 @@ final class MirrorTable {
       long since,
       long timeoutMillis) {
     List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
+    boolean isOfGap = since >= 0 && wanted.getFirst().order.lane == Lane.CATCHING_UP;
     long sameFrom = lateChanges.get(partition).sameFrom(epoch.version, keys);
     var request =
         new Request.Fetch(epoch.version, sameFrom, since, typeId, keys, fromRow, Integer.MAX_VALUE);
     var _ =
         open.client
-            .onLoop(
-                () -> open.partitions.read(partition, request, Reply.Fetched.class, timeoutMillis))
+            .onLoop(() ->
+                open.partitions.readAt(
+                    isOfGap ? mirror.following().bridger(partition) : null,
+                    partition,
+                    request,
+                    Reply.Fetched.class,
+                    timeoutMillis))
             .thenAcceptAsync(
                 reply -> {
                   var whole = new ArrayList<>(reply.keys());
@@ -335,14 +445,23 @@ final class MirrorTable {
                 },
                 open.client.background)
             .exceptionally(failure -> {
-              fail(wanted, epoch, Futures.cause(failure));
+              fail(wanted, epoch, blamingTheLine(wanted.getFirst(), Futures.cause(failure)));
               return null;
             });
   }
 
+  /** A reader whose version has expired begins again, which would only make the line longer. */
+  private Throwable blamingTheLine(Wanted wanted, Throwable failure) {
+    return wanted.order.lane == Lane.SPARE
+            && mirror.line(Lane.SPARE).isCrowded()
+            && Futures.isRefusal(failure, Reason.EXPIRED)
+        ? FetchLine.tooMany()
+        : failure;
+  }
+
   private void fail(List<Wanted> wanted, Epoch epoch, Throwable why) {
     synchronized (this) {
-      wanted.forEach(each -> epoch.loading.remove(each.key(), each.rows()));
+      wanted.forEach(each -> epoch.loading.remove(each.order(), each.rows()));
     }
     wanted.forEach(each -> each.rows().completeExceptionally(why));
   }
@@ -353,8 +472,11 @@ final class MirrorTable {
     for (int i = 0; i < fetched.size(); i++) {
       Wanted one = wanted.get(i);
       try {
+        Patching before = one.before();
         made.add(
-            new KeyRows<>(one.key(), binding.codec(), epoch.version, fetched.get(i), one.before()));
+            before == null
+                ? new KeyRows<>(one.key(), binding.codec(), epoch.version, fetched.get(i), null)
+                : before.followedBy(epoch.version, fetched.get(i), binding.codec()));
         sound.add(one);
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         fail(List.of(one), epoch, new Refused(Reason.INVALID, Decoding.refusal(binding, e)));
@@ -373,7 +495,7 @@ final class MirrorTable {
    */
   private void install(Wanted wanted, KeyRows<Object> rows, Epoch epoch) {
     Key key = wanted.key();
-    epoch.loading.remove(key);
+    epoch.loading.remove(wanted.order());
     Epoch last = epoch;
     while (last.changes != null && !differs(last.changes, key))
       last = Objects.requireNonNull(last.next);
@@ -383,7 +505,7 @@ final class MirrorTable {
       last.replaced.put(key, rows);
       mirror.lateRows.added(last.replaced, key, rows.weightBytes);
       // Outdated rows still mark the key as one to keep warm, but must not displace newer ones.
-      if (held != null) return;
+      if (held != null && held.throughVersion >= rows.throughVersion) return;
     }
     put(rows, held);
   }

@@ -8,6 +8,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.mirror.KeyRows;
+import blackboard.client.mirror.Lane;
 import blackboard.client.transport.Futures;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -53,6 +54,7 @@ public final class MirrorView {
   private final Mirror mirror;
   private final Reply.Version version;
   private final boolean mayWait;
+  private final boolean insists;
   private final Duration patience;
   private final MirrorView hasty;
   private final ViewPin pin;
@@ -68,10 +70,16 @@ public final class MirrorView {
     pin = new ViewPin(mirror.space, version.version());
     patience = Duration.ofMillis(mirror.space.timeoutMillis);
     mayWait = true;
+    insists = false;
     hasty = new MirrorView(this, false, patience);
   }
 
   private MirrorView(MirrorView same, boolean mayWait, Duration patience) {
+    this(same, mayWait, patience, same.insists);
+  }
+
+  private MirrorView(MirrorView same, boolean mayWait, Duration patience, boolean insists) {
+    this.insists = insists;
     mirror = same.mirror;
     version = same.version;
     epochs = same.epochs;
@@ -89,10 +97,22 @@ public final class MirrorView {
     return new MirrorView(this, mayWait, wait);
   }
 
+  /** The same view, whose misses are not refused however long their {@link Lane} is. */
+  @Internal
+  public MirrorView insisting() {
+    return new MirrorView(this, mayWait, patience, true);
+  }
+
+  /** Whether the keys that are {@link Mirror#fetchInLanes fetched in lanes} have to wait now. */
+  @Internal
+  public boolean areLanesCrowded() {
+    return mirror.areLanesCrowded();
+  }
+
   /** The same view, for a body of another's {@link #compute} that reads both. */
   @Internal
   public MirrorView waitingLike(MirrorView other) {
-    return new MirrorView(this, other.mayWait, other.patience);
+    return new MirrorView(this, other.mayWait, other.patience, other.insists);
   }
 
   /** How long a read waits for a key that is not cached. The space's timeout also bounds that. */
@@ -193,7 +213,7 @@ public final class MirrorView {
         missing.add(key);
       }
     }
-    if (missing != null) cache.load(missing, epochs[index], mirror.space.timeoutMillis);
+    if (missing != null) cache.load(missing, epochs[index], insists, mirror.space.timeoutMillis);
   }
 
   /**
@@ -280,11 +300,8 @@ public final class MirrorView {
         return restarts == 0 ? body.apply(read) : read.pin.during(() -> read.holding(body));
       } catch (Refused e) {
         if (e.reason() != Reason.EXPIRED || restarts == MAX_RESTARTS) throw e;
-        view =
-            Futures.await(
-                    mirror.atLeast(
-                        view.version() + 1, Duration.ofMillis(mirror.space.timeoutMillis)))
-                .within(patience);
+        Duration timeout = Duration.ofMillis(mirror.space.timeoutMillis);
+        view = Futures.await(mirror.atLeast(view.version() + 1, timeout)).waitingLike(this);
       }
     }
   }
@@ -323,7 +340,7 @@ public final class MirrorView {
   private CompletableFuture<KeyRows<Object>> fetch(int index, Key key) {
     MirrorTable table = mirror.tables[index];
     return canExist(table, key)
-        ? table.load(List.of(key), epochs[index], mirror.space.timeoutMillis).getFirst()
+        ? table.load(List.of(key), epochs[index], insists, mirror.space.timeoutMillis).getFirst()
         : completedFuture(new KeyRows<>(key, table.binding.codec(), version(), List.of(), null));
   }
 

@@ -26,6 +26,9 @@ public enum FormatChange {
   /** After a restore, clients keep a keyed take's reply and its tuples in doubt in step. */
   PARTED_TAKES(8),
 
+  /** A service that lags leaves a call in its space, which one that keeps up removes. */
+  CALLS_OF_LAGGING_SERVICES(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

@@ -150,7 +150,8 @@ class HttpPoolTest {
     Socket only;
     try (var port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       var service =
-          new ServiceClient(URI.create("http://127.0.0.1:" + port.getLocalPort()), Optional.empty());
+          new ServiceClient(
+              URI.create("http://127.0.0.1:" + port.getLocalPort()), Optional.empty());
       narrow = new HttpPool(loop, service, 0, 1, () -> TimeUnit.SECONDS.toNanos(seconds.get()));
       loop.execute(() -> narrow.get("/first", listener));
       only = port.accept();

@@ -54,6 +54,8 @@ final class SimNetwork {
   private final Map<String, Long> delayNanos = new HashMap<>();
   private final Map<String, Double> lossShares = new HashMap<>();
   private final Map<Direction, Long> nanosPerByte = new HashMap<>();
+  private final Set<Direction> trickling = new HashSet<>();
+  private final Map<String, Long> bytesTo = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
   private final Map<String, List<Span>> cutOffs = new HashMap<>();
@@ -160,6 +162,12 @@ final class SimNetwork {
     nanosPerByte.put(new Direction(from, to), SECONDS / bytesPerSecond);
   }
 
+  /** The same, and the receiver sees a long frame arrive bit by bit, as it does on a socket. */
+  void trickle(String from, String to, long bytesPerSecond) {
+    throttle(from, to, bytesPerSecond);
+    trickling.add(new Direction(from, to));
+  }
+
   /** A list that from now on gains each cut of an address as it ends, and each long delay. */
   List<Span> cutOffsOf(String address) {
     return cutOffs.computeIfAbsent(address, _ -> new ArrayList<>());
@@ -179,6 +187,11 @@ final class SimNetwork {
   /** How many frames have been sent. */
   long frameCount() {
     return frameCount;
+  }
+
+  /** How many bytes have arrived at an address. */
+  long bytesTo(String address) {
+    return bytesTo.getOrDefault(address, 0L);
   }
 
   /** Holds up all that an address sends, until the result is run. */
@@ -245,6 +258,10 @@ final class SimNetwork {
     @Nullable End peer;
     long outgoingBytes;
     long incomingBytes;
+
+    /** It stands for the bytes that have arrived, of which only the rise matters. */
+    long trickledNanos;
+
     int holds;
     boolean transmitting;
     boolean reading = true;
@@ -293,6 +310,17 @@ final class SimNetwork {
     @Override
     public long queuedBytes() {
       return outgoingBytes + (peer == null ? 0 : peer.incomingBytes);
+    }
+
+    @Override
+    public long receivedBytes() {
+      if (peer != null
+          && trickling.contains(new Direction(remote, process.address()))
+          && !peer.outgoing.isEmpty()
+          && !stalled.contains(peer)) {
+        trickledNanos = timeline.nanos();
+      }
+      return trickledNanos;
     }
 
     @Override
@@ -345,12 +373,17 @@ final class SimNetwork {
     }
 
     void transmitSoon() {
+      transmitSoon(false);
+    }
+
+    /** A frame that is right behind another has travelled with it. */
+    void transmitSoon(boolean isRightBehind) {
       if (transmitting) {
         return;
       }
       transmitting = true;
       boolean late = weather.isLate();
-      long nanos = late ? weather.longDelayNanos() : weather.latencyNanos();
+      long nanos = late ? weather.longDelayNanos() : isRightBehind ? 0 : weather.latencyNanos();
       if (late) {
         coverage.count("network: frames late");
         noteCutOff(
@@ -395,9 +428,10 @@ final class SimNetwork {
         to.incoming.add(frame);
         to.incomingBytes += frame.length;
         outgoingBytes -= frame.length;
+        bytesTo.merge(remote, (long) frame.length, Long::sum);
         if (!outgoing.isEmpty() && nanosPerByte.containsKey(direction)) {
           to.process.execute(to::read);
-          transmitSoon();
+          transmitSoon(trickling.contains(direction));
           return;
         }
       }

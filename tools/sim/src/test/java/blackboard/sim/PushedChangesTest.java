@@ -147,7 +147,10 @@ class PushedChangesTest {
         machine,
         "read",
         call -> {
-          reads.add(Codec.of(Request.class).decode((byte[]) call[1]));
+          Request read = Codec.of(Request.class).decode((byte[]) call[1]);
+          boolean movesAnchor =
+              read instanceof Request.Pin pin && (pin.isAnchor() || pin.millis() == 0);
+          if (!movesAnchor) reads.add(read);
           machine.read((Caller) call[0], (byte[]) call[1]);
         });
   }

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.web.HttpError;
 import blackboard.wire.Network;
@@ -108,7 +109,9 @@ final class Answering implements Network.Receiver {
 
   private static boolean isBusy(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof HttpError error && error.code().equals("busy");
+    return (cause instanceof HttpError error && error.code().equals("busy"))
+        || (cause instanceof BlackboardException refusal
+            && refusal.reason() == BlackboardException.Reason.BUSY);
   }
 
   private void start() {

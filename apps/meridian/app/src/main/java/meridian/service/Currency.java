@@ -50,9 +50,18 @@ final class Currency {
 
   /** Checks ahead of need, so that no write waits while all is well. */
   void renew() {
-    if (isOlder(confirmedNanos, RENEWED)) {
+    renewAfter(RENEWED);
+  }
+
+  void renewAfter(Duration age) {
+    if (isOlder(confirmedNanos, age)) {
       var _ = check();
     }
+  }
+
+  /** The mirror is known to have every run that had finished so long ago. */
+  Duration age() {
+    return Duration.ofNanos(nanos.getAsLong() - confirmedNanos);
   }
 
   /** Ends once the mirror has every run that has finished by now. */

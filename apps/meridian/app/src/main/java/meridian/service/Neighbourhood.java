@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import meridian.index.region.Errand;
 import meridian.index.region.RunMissed;
 import meridian.index.region.Territory;
@@ -41,6 +42,9 @@ final class Neighbourhood implements Territory.Neighbours {
   /** Saving rows takes about this long, so their verdicts hold nothing up until then. */
   private static final Duration VERDICTS_PATIENCE = Duration.ofMillis(25);
 
+  /** A region that alone takes longer over verdicts is passed over for them. */
+  private static final Duration SLOWEST_VERDICTS = Duration.ofMillis(200);
+
   private static final Duration PROBE_WAIT = Duration.ofSeconds(5);
 
   final Agreement<MirrorView> runs = new Agreement<>(System::nanoTime);
@@ -60,6 +64,7 @@ final class Neighbourhood implements Territory.Neighbours {
   private long writtenNanos;
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
   private boolean closed;
+  private final Trailing twins = new Trailing();
 
   /** {@code announce} is told each run that is held here, on the network's thread. */
   Neighbourhood(Region region, Network network, Space space, Mirror mirror, LongConsumer announce) {
@@ -70,6 +75,7 @@ final class Neighbourhood implements Territory.Neighbours {
     territory = new Territory(region.index(), region.count(), this);
     // Pages of ids that the directory has no room for must not push the region's cells out.
     mirror.holdInPassing((table, key) -> table == IdPage.class || territory.isForeign(table, key));
+    mirror.fetchInLanes(territory::laneOf);
     mirror.followOnlyHeldPartitions();
     mirror.beforeEachView(view -> {
       territory.attach(view);
@@ -147,7 +153,22 @@ final class Neighbourhood implements Territory.Neighbours {
       long nanos = System.nanoTime();
       probe = mirror.fresh(PROBE_WAIT).thenRun(() -> runs.clusterWorked(nanos));
     }
+    twins.note(
+        runs.newestRun(),
+        newestRunOf(peer -> peer.outpost.region() == region.index()),
+        network.nanos());
+    // In an outage only the others can say which run this service must come to.
+    mirror.hearOf(newestRunOf(_ -> true));
     review();
+  }
+
+  private long newestRunOf(Predicate<Peer> which) {
+    return peers.stream().filter(which).mapToLong(Peer::newestRun).max().orElse(Long.MIN_VALUE);
+  }
+
+  /** Whether another service of its region has for seconds had runs that it lacks. */
+  boolean isLeftBehind() {
+    return twins.lag().compareTo(Twins.LAG) > 0;
   }
 
   private void review() {
@@ -217,18 +238,49 @@ final class Neighbourhood implements Territory.Neighbours {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     CompletableFuture<Optional<Errand.Finding>> found = ask(peer, run, errand);
-    Peer spare = errand instanceof Errand.Judgement ? quickest(owner, run, peer) : null;
-    if (spare != null) {
-      // A request's traffic waits for every region, so one stalled machine would slow nearly all.
-      CompletableFuture.delayedExecutor(
-              VERDICTS_PATIENCE.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(() -> {
-            if (!found.isDone() && spare.slownessNanos() < peer.slownessNanos()) {
-              network.execute(() -> askAsWell(spare, run, errand, found));
-            }
-          });
-    }
+    return errand instanceof Errand.Judgement ? hastened(found, peer, run, errand) : found;
+  }
+
+  /** A request's traffic waits for every region, so one stalled machine would slow nearly all. */
+  private CompletableFuture<Optional<Errand.Finding>> hastened(
+      CompletableFuture<Optional<Errand.Finding>> asked, Peer peer, long run, Errand errand) {
+    CompletableFuture<Optional<Errand.Finding>> found = asked.exceptionally(_ -> Optional.empty());
+    Runnable askTwin =
+        () -> {
+          Peer spare = quickest(peer.outpost.region(), run, peer);
+          if (spare != null && spare.slownessNanos() < peer.slownessNanos()) {
+            askAsWell(spare, run, errand, found);
+          }
+          if (!errand.isLong()) {
+            unlessDone(
+                found,
+                SLOWEST_VERDICTS.minus(VERDICTS_PATIENCE),
+                () -> {
+                  if (areOthersQuick(peer.outpost.region())) found.complete(Optional.empty());
+                });
+          }
+        };
+    unlessDone(found, VERDICTS_PATIENCE, askTwin);
     return found;
+  }
+
+  private void unlessDone(CompletableFuture<?> answer, Duration patience, Runnable job) {
+    CompletableFuture.delayedExecutor(patience.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(() -> {
+          if (!answer.isDone()) network.execute(job);
+        });
+  }
+
+  /** If most are slow then so is this service, and to do their work would slow it further. */
+  private boolean areOthersQuick(int except) {
+    List<Peer> others =
+        usable.values().stream()
+            .flatMap(List::stream)
+            .filter(each -> each.outpost.region() != except)
+            .toList();
+    long quickNanos = SLOWEST_VERDICTS.toNanos() / 2;
+    long quick = others.stream().filter(each -> each.slownessNanos() < quickNanos).count();
+    return 2 * quick >= others.size();
   }
 
   private static void askAsWell(

@@ -40,7 +40,7 @@ final class Regions implements AutoCloseable {
 
   final Region own;
   final LongAdder forwarded = new LongAdder();
-  final Cover cover;
+  final LongAdder covered = new LongAdder();
   private final NioNetwork network;
   private final ExecutorService helpers;
   private final Answering answering;
@@ -62,7 +62,6 @@ final class Regions implements AutoCloseable {
     this.own = own;
     this.isWarm = isWarm;
     this.searchers = searchers;
-    cover = new Cover(searchers);
     searchers.beginAgainAt(run -> runs().agreed(run));
     boolean anywhere = InetAddress.getByName(options.host()).isAnyLocalAddress();
     host =
@@ -131,6 +130,10 @@ final class Regions implements AutoCloseable {
 
   long lonelyRunCount() {
     return neighbours().map(all -> all.runs.lonelyCount()).orElse(0L);
+  }
+
+  boolean isLeftBehind() {
+    return neighbours().filter(Neighbourhood::isLeftBehind).isPresent();
   }
 
   List<Peer> peers() {
@@ -209,7 +212,7 @@ final class Regions implements AutoCloseable {
     }
     CompletableFuture<Optional<Response>> sent = forward(trip, index, run, false);
     if (sent == null) {
-      return cover.answer(trip, view);
+      return cover(trip, view);
     }
     // A reply comes on the network's thread, which must not stop to search.
     return sent.thenCompose(reply ->
@@ -217,7 +220,13 @@ final class Regions implements AutoCloseable {
             .map(Response::now)
             .orElseGet(() ->
                 CompletableFuture.supplyAsync(this::latest, helpers)
-                    .thenCompose(latest -> cover.answer(trip, latest.within(view.patience())))));
+                    .thenCompose(latest -> cover(trip, latest.within(view.patience())))));
+  }
+
+  /** Answers for a region whose services are down, from the rows that its lane lets it fetch. */
+  private CompletableFuture<Response> cover(Lookups.Trip trip, MirrorView view) {
+    covered.increment();
+    return searchers.run(view, (index, run) -> Lookups.answer(trip, index, run));
   }
 
   /**

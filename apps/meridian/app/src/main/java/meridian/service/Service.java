@@ -364,6 +364,9 @@ public final class Service implements AutoCloseable {
     }
     // It fails if the service could not even answer from its cache.
     var _ = link.mirror().latest();
+    if (link.isLeftBehind()) {
+      throw HttpError.unavailable("this service is seconds behind, and another is up to date");
+    }
     return Response.json(Map.of("ready", true)).now();
   }
 
@@ -402,7 +405,7 @@ public final class Service implements AutoCloseable {
       metrics.counter(
           "meridian_covered_lookups",
           "Lookups of another region answered here, from fetched rows.",
-          regions.cover.count.sum());
+          regions.covered.sum());
       metrics.counter(
           "meridian_unshared_runs",
           "Runs that were answered from before every region had them.",

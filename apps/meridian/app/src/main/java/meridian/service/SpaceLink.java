@@ -9,6 +9,7 @@ import blackboard.client.SpaceInfo;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.wire.FormatChange;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
@@ -116,6 +117,9 @@ final class SpaceLink implements AutoCloseable {
   private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
   private volatile @Nullable NextMap nextMap;
+
+  /** Null unless it is the car's link of a service without regions. */
+  private volatile @Nullable Twins twins;
 
   /** Null unless it is a profile that shares the car's traffic. */
   private volatile @Nullable Follower feed;
@@ -325,6 +329,7 @@ final class SpaceLink implements AutoCloseable {
                 MeridianSpace.blueprint(space.spec()),
                 cursors,
                 Currency.of(space, mirror));
+        twins = regions == null && isCar() ? new Twins(space, mirror, opened().currency()) : null;
         nextMap = new NextMap(space, mirror, this::cacheBytes, this::cachedNewMap);
         if (cacheShare < 1) {
           mirror.resize(cacheBytes());
@@ -352,6 +357,7 @@ final class SpaceLink implements AutoCloseable {
     Open old = open;
     open = null;
     nextMap = null;
+    twins = null;
     warm = false;
     isFilled = false;
     needsRebuild = false;
@@ -452,6 +458,12 @@ final class SpaceLink implements AutoCloseable {
       if (warm && next != null) {
         next.prepare();
       }
+      Twins others = twins;
+      if (warm
+          && others != null
+          && cluster.client().level().has(FormatChange.CALLS_OF_LAGGING_SERVICES)) {
+        others.review();
+      }
       if (sighting.isDone()) {
         sighting = now.mirror().latest().compute(now.cursors()::note);
       }
@@ -515,6 +527,12 @@ final class SpaceLink implements AutoCloseable {
     return warm;
   }
 
+  /** Whether it lags while another service that holds the same part of the map does not. */
+  boolean isLeftBehind() {
+    Twins others = twins;
+    return regions != null ? regions.isLeftBehind() : others != null && others.isLeftBehind();
+  }
+
   long cachedBytes() {
     Open now = open;
     return now == null ? 0 : now.mirror().sizeBytes() + (regions == null ? 0 : regions.sizeBytes());
@@ -549,7 +567,9 @@ final class SpaceLink implements AutoCloseable {
         new Writer.Runner() {
           @Override
           public <T> CompletableFuture<T> run(MirrorView view, Function<MirrorView, T> body) {
-            return large ? largeWrites.run(call, view, body) : view.compute(body);
+            return large
+                ? largeWrites.run(call, view, insisting(body))
+                : view.compute(insisting(body));
           }
         };
     Writer.Saver timely =
@@ -577,7 +597,12 @@ final class SpaceLink implements AutoCloseable {
 
   /** Runs a large job for a writer, on the latest run. */
   <T> CompletableFuture<T> prepareWrites(HttpCall call, Function<MirrorView, T> body) {
-    return admitChange(call, () -> largeWrites.run(call, mirror().latest(), body));
+    return admitChange(call, () -> largeWrites.run(call, mirror().latest(), insisting(body)));
+  }
+
+  /** A write may be for every region, so it must not be refused for the sake of a lost one. */
+  private static <T> Function<MirrorView, T> insisting(Function<MirrorView, T> body) {
+    return view -> body.apply(view.insisting());
   }
 
   String clusterId() {

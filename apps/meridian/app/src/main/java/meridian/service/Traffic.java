@@ -85,6 +85,13 @@ final class Traffic {
                 ? null
                 : index.rows(wanted).draft(weights(new ByteArrayInputStream(call.body()), _ -> {}));
           }
+
+          @Override
+          public TrafficBatch onTrust(RoadIndex index, IntPredicate wanted) {
+            Reader trusting =
+                (body, warnings, _, rows) -> rows.weightsOnTrust(weights(body, warnings));
+            return translator(call, target, trusting).translate(index, wanted);
+          }
         },
         saver,
         sideWrite(call, reader, false, add));

@@ -67,6 +67,11 @@ final class Writer {
       return null;
     }
 
+    /** The remarks on a draft, as far as they can be had without other regions' rows. */
+    default TrafficBatch onTrust(RoadIndex index, IntPredicate wanted) {
+      return translate(index, wanted);
+    }
+
     /** False for a moment after a release, while traffic that it would overtake is being moved. */
     default boolean mayWrite(MirrorView view) {
       return SideMover.hasGiven(view);
@@ -227,13 +232,16 @@ final class Writer {
   }
 
   /** The view may be a later one than the draft's, in which the map is retired. */
-  private Judged judge(MirrorView view, long map) {
+  private Judged judge(MirrorView view, long map, boolean trusts) {
     RoadIndex served = RoadIndex.of(view);
     if (served.catalog().map() != map) {
       return new Judged(
           translator.translate(RoadIndex.ofSpare(view, map), this::isLeft), IndexGrowth.NONE);
     }
-    TrafficBatch batch = translator.translate(served, this::isLeft);
+    TrafficBatch batch =
+        trusts
+            ? translator.onTrust(served, this::isLeft)
+            : translator.translate(served, this::isLeft);
     return new Judged(batch, served.growth(batch));
   }
 
@@ -356,18 +364,28 @@ final class Writer {
     CompletableFuture<Saved> saving =
         completedFuture(batch).thenCompose(_ -> save(attempt, batch, verdict));
     MirrorView draftOf = attempt.draftOf();
+    boolean trusts = draftOf != null && draftOf.areLanesCrowded();
     CompletableFuture<TrafficBatch> judged =
         draftOf == null
             ? completedFuture(batch)
             : runner
-                .run(draftOf, view -> judge(view, attempt.map()))
+                .run(draftOf, view -> judge(view, attempt.map(), trusts))
                 .thenApply(whole -> {
                   var _ =
                       noteRun(saving, open.budget().add(whole.growth(), attempt.run())::shownIn);
                   return whole.batch();
                 })
-                .whenComplete((_, _) -> open.budget().endDraft(batch.newEdges()));
+                .whenComplete((_, _) -> endDraft(batch, saving, trusts));
     return saving.thenCompose(saved -> conclude(attempt, judged, saved));
+  }
+
+  /** Edges that were taken on trust count as new until a run shows what they have added. */
+  private void endDraft(TrafficBatch draft, CompletableFuture<Saved> saving, boolean trusts) {
+    CompletableFuture<?> known =
+        trusts
+            ? saving.thenCompose(saved -> open.mirror().atLeast(saved.version(), PATIENCE))
+            : completedFuture(true);
+    var _ = known.whenComplete((_, _) -> open.budget().endDraft(draft.newEdges()));
   }
 
   private CompletableFuture<Outcome> conclude(

@@ -6,24 +6,38 @@ import blackboard.wire.space.Patch;
 import blackboard.wire.space.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Works out a key's rows at the end of a path. Any thread may, and as often as it likes. */
+/**
+ * A key's rows, and the changes to them that a path has brought and that are not made yet. However
+ * many those are, the rows are decoded once. Any thread may do that, and as often as it likes.
+ */
 public final class Patching {
-  private Patching() {}
+  private final KeyRows<Object> base;
+  private final Collection<List<Reply.Row>> unmade;
+
+  /** The part with the last of those. */
+  private final Stride.@Nullable Part last;
+
+  private Patching(
+      KeyRows<Object> base, Collection<List<Reply.Row>> unmade, Stride.@Nullable Part last) {
+    this.base = base;
+    this.unmade = unmade;
+    this.last = last;
+  }
 
   /**
-   * The rows after some parts of strides, or null if they must be fetched. However many versions
-   * changed them, they are decoded once.
+   * Null if the rows after these parts of strides must be fetched.
    *
    * @param first the rows before the first part, if they are at hand
    */
-  public static @Nullable KeyRows<Object> along(
-      List<Stride.Part> path, Key key, @Nullable KeyRows<Object> first, Codec<Object> codec) {
+  public static @Nullable Patching of(
+      List<Stride.Part> path, Key key, @Nullable KeyRows<Object> first) {
     KeyRows<Object> base = first;
     var unmade = new ArrayDeque<List<Reply.Row>>(2);
     Stride.Part last = null;
@@ -41,12 +55,20 @@ public final class Patching {
       unmade.addFirst(sent);
       if (last == null) last = part;
     }
-    if (last == null) return base;
-    if (base == null || !base.takesPatches()) return null;
+    return base == null || (last != null && !base.takesPatches())
+        ? null
+        : new Patching(base, unmade, last);
+  }
+
+  /** The rows after some parts of strides, or null if they must be fetched. */
+  public static @Nullable KeyRows<Object> along(
+      List<Stride.Part> path, Key key, @Nullable KeyRows<Object> first, Codec<Object> codec) {
+    Patching patching = of(path, key, first);
+    if (patching == null) return null;
+    Stride.Part last = patching.last;
+    if (last == null) return patching.base;
     try {
-      List<Reply.Row> change = unmade.remove();
-      for (List<Reply.Row> later : unmade) change = followedBy(base, change, later, codec);
-      var rows = new KeyRows<>(key, codec, last.version, change, base);
+      KeyRows<Object> rows = patching.make(last.version, patching.unmade, codec);
       last.keep(last.names.indexOf(key), rows);
       return rows;
     } catch (RuntimeException | AssertionError | StackOverflowError _) {
@@ -55,9 +77,28 @@ public final class Patching {
     }
   }
 
+  public boolean takesPatches() {
+    return base.takesPatches();
+  }
+
+  /** The rows after one more change, which was fetched. */
+  public KeyRows<Object> followedBy(long version, List<Reply.Row> fetched, Codec<Object> codec) {
+    var changes = new ArrayList<List<Reply.Row>>();
+    if (fetched.stream().anyMatch(Reply.Row::patch)) changes.addAll(unmade);
+    changes.add(fetched);
+    return make(version, changes, codec);
+  }
+
+  private KeyRows<Object> make(
+      long version, Collection<List<Reply.Row>> changes, Codec<Object> codec) {
+    List<Reply.Row> all = null;
+    for (List<Reply.Row> change : changes) all = all == null ? change : joined(all, change, codec);
+    return new KeyRows<>(base.key(), codec, version, Objects.requireNonNull(all), base);
+  }
+
   /** Two changes as one. Patches cannot be added up, so a row that both patch comes out whole. */
-  private static List<Reply.Row> followedBy(
-      KeyRows<Object> base, List<Reply.Row> first, List<Reply.Row> second, Codec<Object> codec) {
+  private List<Reply.Row> joined(
+      List<Reply.Row> first, List<Reply.Row> second, Codec<Object> codec) {
     Map<Long, Reply.Row> earlier = new HashMap<>();
     first.forEach(row -> earlier.put(row.row(), row));
     List<Reply.Row> both = new ArrayList<>();

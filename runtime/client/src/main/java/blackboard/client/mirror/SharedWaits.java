@@ -51,7 +51,8 @@ public final class SharedWaits<V> {
   }
 
   /**
-   * The result is completed by that executor. A wait ends once all of its callers have cancelled.
+   * The result is completed by that executor, or fails with its rejection. A wait ends once all of
+   * its callers have cancelled.
    */
   public CompletableFuture<V> await(Duration limit, Executor waking) {
     Caller caller;
@@ -118,10 +119,14 @@ public final class SharedWaits<V> {
         lastWaitMillis = (nanos.getAsLong() - beganNanos) / 1_000_000;
       }
       for (Caller caller : callers) {
-        caller.waking.execute(() -> {
-          if (failure == null) caller.complete(value);
-          else caller.completeExceptionally(failure);
-        });
+        try {
+          caller.waking.execute(() -> {
+            if (failure == null) caller.complete(value);
+            else caller.completeExceptionally(failure);
+          });
+        } catch (RuntimeException rejection) {
+          caller.completeExceptionally(rejection);
+        }
       }
     }
   }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * read. A mirror goes from one view to the next by a <em>path</em> of strides in each partition.
  */
 public final class Stride {
+  /** In place of a count of parked tasks, which only pushes and announcements have. */
+  public static final long UNCOUNTED = -1;
+
   private static final Comparator<Key> KEY_ORDER =
       Comparator.comparingLong(Key::high).thenComparingLong(Key::low);
 
@@ -42,19 +45,35 @@ public final class Stride {
     }
   }
 
+  /** The keys of one table that differ from those of an earlier version. */
+  public record Difference(long since, List<Key> keys) {}
+
   /** One table's part of a stride. */
   public static final class Part {
     final long version;
     public final Names names;
     private final List<Push.Change> changes;
 
+    /** For a gap that was read, the version with which its end was compared; else -1. */
+    public final long since;
+
+    /** The keys that differ from that version's, which may lie before the gap. */
+    public final Names differing;
+
     /** The rows that the changes have been found to make. A race only makes some twice. */
     private final @Nullable KeyRows<?>[] made;
 
     private Part(long version, Names names, List<Push.Change> changes) {
+      this(version, names, changes, -1, names);
+    }
+
+    private Part(
+        long version, Names names, List<Push.Change> changes, long since, Names differing) {
       this.version = version;
       this.names = names;
       this.changes = changes;
+      this.since = since;
+      this.differing = differing;
       this.made = new KeyRows<?>[changes.size()];
     }
 
@@ -64,13 +83,19 @@ public final class Stride {
       return new Part(version, new Names(keys), changes);
     }
 
+    private static Part ofGap(long start, long version, Difference difference) {
+      var differing = new Names(difference.keys.toArray(Key[]::new));
+      Names names = difference.since == start ? differing : Names.UNKNOWN;
+      return new Part(version, names, List.of(), difference.since, differing);
+    }
+
     @Nullable List<Reply.Row> sent(int index) {
-      return changes.get(index).rows();
+      return changes.isEmpty() ? null : changes.get(index).rows();
     }
 
     @SuppressWarnings("unchecked") // Only keep() stores rows.
     synchronized @Nullable KeyRows<Object> made(int index) {
-      return (KeyRows<Object>) made[index];
+      return changes.isEmpty() ? null : (KeyRows<Object>) made[index];
     }
 
     synchronized void keep(int index, KeyRows<Object> rows) {
@@ -106,22 +131,17 @@ public final class Stride {
    * The way to a version in a partition that was not followed, so that any key may have changed.
    */
   public static Stride unheard(long version) {
-    var stride = new Stride(new Reply.Version(version, 0), List.of());
-    stride.prepared = true;
-    return stride;
+    return new Stride(version, version, List.of());
   }
 
-  /** A gap, with each table's changed keys if they are known. */
-  public Stride(Reply.Version reached, List<Optional<Reply.Changed>> changed) {
-    this.version = reached.version();
-    this.parked = 0;
+  /** A gap, with each table's difference if any earlier version was left to compare with. */
+  public Stride(long start, long end, List<Optional<Difference>> differences) {
+    this.version = end;
+    this.parked = UNCOUNTED;
     this.sizeBytes = 0;
-    for (Optional<Reply.Changed> table : changed) {
-      tables.add(
-          table
-              .map(some -> some.keys().stream().map(key -> new Push.Change(key, null)).toList())
-              .map(changes -> Part.of(version, changes))
-              .orElseGet(this::unknown));
+    this.prepared = true;
+    for (Optional<Difference> table : differences) {
+      tables.add(table.map(it -> Part.ofGap(start, end, it)).orElseGet(this::unknown));
     }
   }
 }

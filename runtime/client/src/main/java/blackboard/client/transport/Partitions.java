@@ -168,8 +168,18 @@ public final class Partitions {
 
   public <R extends Reply> CompletableFuture<R> read(
       int partition, Request.Read request, Class<R> reply, long timeoutMillis) {
+    return readAt(null, partition, request, reply, timeoutMillis);
+  }
+
+  /** The same, at the replica of some earlier reads if possible. */
+  public <R extends Reply> CompletableFuture<R> readAt(
+      Router.@Nullable SameReplica same,
+      int partition,
+      Request.Read request,
+      Class<R> reply,
+      long timeoutMillis) {
     CompletableFuture<Reply> trip =
-        send(partition, new Router.AnyReplica(), request, 0, timeoutMillis);
+        send(partition, same == null ? new Router.AnyReplica() : same, request, 0, timeoutMillis);
     CompletableFuture<R> read = trip.thenApply(reply::cast);
     // A read that is cancelled is not sent again.
     var _ = read.whenComplete((_, _) -> trip.cancel(false));

@@ -56,6 +56,11 @@ public final class Router {
 
   record AnyReplica() implements Target {}
 
+  /** Any replica, but first the one that last answered such a call. It may keep more versions. */
+  public static final class SameReplica implements Target {
+    private int node;
+  }
+
   record ReplicaAt(int node) implements Target {}
 
   /** What to do about a refusal. */
@@ -500,6 +505,9 @@ public final class Router {
     private int choose(ClusterMap map, List<Integer> holders) {
       if (errand.target() instanceof ReplicaAt(int node)) return node;
       int leader = leaders.getOrDefault(errand.group(), 0);
+      if (errand.target() instanceof SameReplica same && holders.contains(same.node)) {
+        leader = same.node;
+      }
       boolean worthAsking = errand.target() instanceof Leader || !pursuit.hasFailed(leader);
       return pursuit.choose(
           worthAsking ? leader : 0, holders, node -> isLively(map, node), lacking == null);
@@ -580,6 +588,7 @@ public final class Router {
       errand.copies().ifPresent(it -> it.heard(reply));
       Setback setback = errand.judge().apply(reply).orElse(null);
       if (setback == null) {
+        if (errand.target() instanceof SameReplica same) same.node = node;
         result.complete(reply);
         return;
       }

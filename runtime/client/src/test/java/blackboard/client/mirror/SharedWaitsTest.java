@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
 
 class SharedWaitsTest {
@@ -37,6 +38,23 @@ class SharedWaitsTest {
     var _ = await();
     begun.clear();
     limits.clear();
+  }
+
+  @Test
+  void anExecutorThatRejectsFailsOnlyItsOwnCaller() {
+    crowd();
+    var rejected =
+        waits.await(
+            LIMIT,
+            _ -> {
+              throw new RejectedExecutionException();
+            });
+    var other = await();
+    pauses.getFirst().complete(true);
+    begun.getFirst().complete(7);
+
+    assertThat(rejected.exceptionNow()).isInstanceOf(RejectedExecutionException.class);
+    assertThat(other).isCompletedWithValue(7);
   }
 
   @Test

@@ -23,8 +23,7 @@ final class Pins {
 
   private static final long REPEAT_NANOS = Timings.REPEATED_PIN_MILLIS * 1_000_000;
 
-  private record Pin(
-      long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
+  record Pin(long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
 
   private static final class Kept {
     final Snapshot snapshot;
@@ -59,6 +58,10 @@ final class Pins {
     return kept == null ? null : kept.snapshot;
   }
 
+  @Nullable Pin of(long holder) {
+    return byHolder.get(holder);
+  }
+
   /** What its pins hold a snapshot for, if it has any. */
   @Nullable Purpose purposeOf(Snapshot snapshot) {
     Kept kept = byVersion.get(snapshot.version);
@@ -89,10 +92,12 @@ final class Pins {
 
   private void place(Snapshot snapshot, long holder, long millis, long nowNanos) {
     Pin old = byHolder.get(holder);
-    long firstNanos = old == null ? nowNanos : old.firstNanos;
+    // An anchor counts as new each time. It moves too often to be saved, and has other replicas.
+    boolean isAnchor = millis == Timings.ANCHOR_MILLIS;
+    long firstNanos = old == null || isAnchor ? nowNanos : old.firstNanos;
     long endNanos = nowNanos + Math.min(millis, Timings.MAX_PIN_MILLIS) * 1_000_000;
     boolean renewed = nowNanos - firstNanos > REPEAT_NANOS;
-    boolean isLong = millis >= Timings.READER_PAUSE_MILLIS;
+    boolean isLong = millis >= Timings.READER_PAUSE_MILLIS && !isAnchor;
     var pin = new Pin(snapshot.version, firstNanos, endNanos, renewed, isLong);
     byHolder.put(holder, pin);
     byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot));

@@ -48,7 +48,7 @@ public final class Reads {
   public Reply answer(Request.Read read) {
     if (read instanceof Request.Pin pin) {
       snapshots.pin(pin.version(), pin.holder(), pin.millis());
-      if (pin.millis() <= 0) {
+      if (pin.millis() <= 0 || pin.isAnchor()) {
         return new Reply.Version(pin.version(), 0);
       }
     }

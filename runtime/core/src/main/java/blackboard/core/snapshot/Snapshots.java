@@ -170,6 +170,18 @@ public final class Snapshots {
     }
   }
 
+  synchronized boolean hasPin(long holder) {
+    return pins.of(holder) != null;
+  }
+
+  /** Whether a holder has long left its pin before a version. */
+  synchronized boolean hasStayedBefore(long holder, long version, long millis) {
+    Pins.Pin pin = pins.of(holder);
+    return pin != null
+        && pin.version() < version
+        && nanos.getAsLong() - pin.firstNanos() > millis * 1_000_000;
+  }
+
   /** The versions that should outlast a restart, in their order. */
   public synchronized List<Long> longPinned() {
     return Stream.concat(pins.longPinned(), expected.stream()).distinct().sorted().toList();

@@ -14,6 +14,7 @@ import blackboard.wire.space.KeyRanges;
 import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Subscriptions {
   /** A subscriber that is further behind does better to read the gap in one step. */
   private static final int MOST_BEHIND = 16;
 
-  /** How long the version before a gap is kept for the subscriber. */
+  /** How long the version before a gap is kept for a subscriber that has no anchor. */
   private static final long GAP_PIN_MILLIS = 15_000;
 
   private static final class Subscription {
@@ -132,6 +133,8 @@ public final class Subscriptions {
     if (!added.tryCharge(tables, 0)) {
       throw new Refusal(Reply.Why.BUSY, "the node has no room for another mirror; try again");
     }
+    // One that is catching up may still need the version before its last gap.
+    added.inGap = isAbsent(added, request.since());
     all.put(added.subscriber, added);
     caller.later(Math.min(request.leaseMillis(), MAX_LEASE_MILLIS), () -> end(added));
     wake();
@@ -212,7 +215,10 @@ public final class Subscriptions {
     try {
       VersionChanges changes = due.isEmpty() ? null : changes(version);
       for (Due each : due) {
-        boolean able = changes != null && !each.subscription.caller.isSwamped();
+        boolean able =
+            changes != null
+                && !each.subscription.caller.isSwamped()
+                && !isAbsent(each.subscription, version);
         Push push = changes != null && able ? changes.push(partition, version, each.tables) : null;
         deliver(
             each.subscription,
@@ -225,6 +231,18 @@ public final class Subscriptions {
         wake();
       }
     }
+  }
+
+  /** Pushes would only pile up before the one change that takes it over them all. */
+  private boolean isAbsent(Subscription subscription, long version) {
+    return snapshots.hasStayedBefore(
+        anchorOf(subscription), version - MOST_BEHIND, Timings.ABSENT_MIRROR_MILLIS);
+  }
+
+  /** Its holder. A mirror whose anchor has lapsed has only its target until it has caught up. */
+  private long anchorOf(Subscription subscription) {
+    long usual = subscription.subscriber + Request.Pin.ANCHOR;
+    return snapshots.hasPin(usual) ? usual : subscription.subscriber + Request.Pin.TARGET;
   }
 
   private synchronized long oldestDue(List<Due> due) {
@@ -276,9 +294,13 @@ public final class Subscriptions {
 
   private void keepForGap(Subscription subscription) {
     try {
-      snapshots.pin(subscription.sent, subscription.subscriber, GAP_PIN_MILLIS);
+      boolean isAnchored = snapshots.hasPin(anchorOf(subscription));
+      snapshots.pin(
+          subscription.sent,
+          subscription.subscriber + Request.Pin.GAP,
+          isAnchored ? Timings.ANCHOR_MILLIS : GAP_PIN_MILLIS);
     } catch (Refusal _) {
-      // The subscriber then fetches all that it holds here.
+      // The subscriber then goes back to its anchor, or fetches all that it holds here.
     }
   }
 

@@ -432,7 +432,21 @@ public sealed interface Request {
    * Keeps a version at this replica for a while, in place of the one that the same holder had
    * pinned. Gets {@link Reply.Version}.
    */
-  record Pin(long version, long holder, long millis) implements Read {}
+  record Pin(long version, long holder, long millis) implements Read {
+    /** What a mirror adds to its subscriber's number, to hold the last version that was pushed. */
+    public static final int GAP = 0;
+
+    /** The same for a version that it has lately shown. */
+    public static final int ANCHOR = 5;
+
+    /** The same for the version that it is catching up with. */
+    public static final int TARGET = 6;
+
+    /** Whether it is only in case a mirror has a gap, and so gives way before other pins. */
+    public boolean isAnchor() {
+      return millis == Timings.ANCHOR_MILLIS;
+    }
+  }
 
   /**
    * Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}.

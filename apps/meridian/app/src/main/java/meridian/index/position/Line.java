@@ -1,9 +1,12 @@
 package meridian.index.position;
 
+import java.util.Arrays;
 import meridian.graph.Earth;
 import meridian.index.Homes;
 import meridian.index.Route;
 import meridian.index.Tables;
+import meridian.rules.Names;
+import meridian.rules.Places;
 import org.jspecify.annotations.Nullable;
 
 /** The position of each node of a route's path, in millionths of a degree. */
@@ -12,6 +15,12 @@ public record Line(int[] longitudes, int[] latitudes) {
   public static Line of(Tables tables, Route route, @Nullable Snap from, Snap to) {
     long[] vertices = route.vertices();
     var line = new Line(new int[vertices.length], new int[vertices.length]);
+    if (tables.mayWait()) {
+      // A path through other regions would otherwise fetch their cells one after another.
+      tables.prefetch(
+          Places.class,
+          Arrays.stream(vertices).map(Names::home).map(Names::key).distinct().toArray());
+    }
     var homes = new Homes(tables);
     for (int i = 0; i < vertices.length; i++) {
       line.longitudes[i] = homes.longitude(vertices[i]);

@@ -1,6 +1,7 @@
 package meridian.index.region;
 
 import blackboard.client.MirrorView;
+import blackboard.client.mirror.Lane;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +70,14 @@ public final class Territory {
   /** Whether a mirror's key is that of a cell of another region. */
   public boolean isForeign(Class<?> table, long key) {
     return foreignOwner(table, key) != RegionPlan.EVERYONE;
+  }
+
+  /** Where a key waits to be fetched, unless it is this region's. */
+  public Optional<Lane> laneOf(Class<?> table, long key) {
+    int owner = foreignOwner(table, key);
+    return owner == RegionPlan.EVERYONE
+        ? Optional.empty()
+        : Optional.of(neighbours.isServed(owner) ? Lane.USUAL : Lane.SPARE);
   }
 
   /** That region, or else {@link RegionPlan#EVERYONE}. */

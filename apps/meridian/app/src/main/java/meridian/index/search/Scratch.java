@@ -11,8 +11,10 @@ import meridian.rules.Times;
  * be half of all that a service allocates, and would push the index out of the processor's cache.
  */
 public final class Scratch {
-  private static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(() -> new Scratch(true));
-  private static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(() -> new Scratch(true));
+  private static final ThreadLocal<Scratch> FORWARD =
+      ThreadLocal.withInitial(() -> new Scratch(true));
+  private static final ThreadLocal<Scratch> BACKWARD =
+      ThreadLocal.withInitial(() -> new Scratch(true));
 
   /** As many as a cell's name has room for. */
   private static final int LEVELS = 16;

@@ -1,6 +1,7 @@
 package meridian.index.traffic;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,11 @@ public final class TrafficRows {
   private final double topSpeed;
 
   private final @Nullable Consumer<Taken> listener;
+
+  /** Whether rows that no other region's service has judged are taken to be of loaded edges. */
+  private boolean trusts;
+
+  private int trustedCount;
 
   /** Rows that are not {@code wanted} are left out without a remark. */
   public TrafficRows(Nodes nodes, IntPredicate wanted) {
@@ -138,6 +144,22 @@ public final class TrafficRows {
     }
     return sorter.finish(
         newEdges.stream().flatMapToLong(ends -> LongStream.of(ends.from(), ends.to())).toArray());
+  }
+
+  /**
+   * As {@link #weights}, without fetching other regions' cells, for a graph that is no map. There a
+   * verdict changes no tuple, and only decides a warning and the count of new edges.
+   */
+  public TrafficBatch weightsOnTrust(List<TrafficRow> rows) {
+    var trusting = new TrafficRows(nodes, wanted);
+    trusting.trusts = true;
+    TrafficBatch batch = trusting.weights(rows, true);
+    return trusting.trustedCount == 0
+        ? batch
+        : batch.warnedOf(
+            List.of(
+                "%d rows were saved without checking that their edges were loaded, since no service of their region answers"
+                    .formatted(trusting.trustedCount)));
   }
 
   /**
@@ -416,8 +438,34 @@ public final class TrafficRows {
     Far far = tables.far(nodes.catalog());
     @Nullable Verdict[] verdicts =
         far == null ? new Verdict[rows] : far.judge(rows, from, to, measured);
+    if (far != null && (trusts || nodes.isMap())) {
+      standIn(far, verdicts, from, to);
+    }
     judgeHere(verdicts, from, to, measured);
     return verdicts;
+  }
+
+  /** Trusts the other regions' rows that are left, or else fetches their cells all at once. */
+  private void standIn(
+      Far far, @Nullable Verdict[] verdicts, IntToLongFunction from, IntToLongFunction to) {
+    var shapes = new LongHashSet();
+    var places = new LongHashSet();
+    for (int i = 0; i < verdicts.length; i++) {
+      long tail = verdicts[i] == null ? nodes.find(from.applyAsLong(i)) : -1;
+      long head = tail < 0 ? -1 : nodes.find(to.applyAsLong(i));
+      if (head < 0 || far.isHeld(Names.entry(tail, head))) {
+        continue;
+      }
+      if (trusts) {
+        verdicts[i] = new Verdict(Segment.single(tail, head), tail != head, 0);
+        trustedCount++;
+      } else {
+        shapes.add(Names.key(Names.entry(tail, head)));
+        places.addAll(Names.key(Names.home(tail)), Names.key(Names.home(head)));
+      }
+    }
+    tables.prefetch(Shape.class, shapes.toArray());
+    tables.prefetch(Places.class, places.toArray());
   }
 
   /** Fills in the missing verdicts. A cold cache fetches their cells together. */

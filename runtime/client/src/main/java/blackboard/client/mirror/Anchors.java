@@ -1,0 +1,176 @@
+package blackboard.client.mirror;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.context.OpenSpace;
+import blackboard.client.transport.Futures;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a version that a mirror showed a moment ago pinned at the replicas, for minutes. After a
+ * gap the mirror then asks only for what has changed since. An anchor that stops moving also tells
+ * a leader to stop pushing. journal/catching-up.md has the reasons.
+ */
+public final class Anchors {
+  private static final long PATIENCE_MILLIS = 3000;
+
+  /** An anchor that has no later version to move to is renewed this often. */
+  private static final long RENEW_MILLIS = 60_000;
+
+  private static final int MOST_UNCONFIRMED = 4;
+  private static final long NONE = -1;
+
+  private final OpenSpace open;
+  private final long subscriber;
+  private final List<Anchor> byPartition;
+
+  private long version;
+  private long movedMillis;
+  private long dueVersion = NONE;
+
+  /** On the loop thread. */
+  private boolean closed;
+
+  public Anchors(OpenSpace open, long subscriber, long shown) {
+    this.open = open;
+    this.subscriber = subscriber;
+    byPartition = IntStream.range(0, open.partitions.count).mapToObj(Anchor::new).toList();
+    version = shown;
+    movedMillis = open.partitions.millis();
+  }
+
+  /** Moves them to the version that is shown, if that is due. Any thread may call it. */
+  public void review(long shown, IntPredicate holdsKeys) {
+    if (!isDue(shown)) return;
+    open.client.network.execute(() -> {
+      for (Anchor anchor : closed ? List.<Anchor>of() : byPartition) {
+        // After a gap it moves in any case, since its leader may be waiting for that.
+        if (anchor.target != NONE || holdsKeys.test(anchor.partition)) {
+          anchor.moveTo(shown);
+        } else {
+          anchor.lift();
+        }
+      }
+    });
+  }
+
+  /** Round versions are the same for all of a space's mirrors, so the replicas keep few. */
+  private synchronized boolean isDue(long shown) {
+    long ageMillis = open.partitions.millis() - movedMillis;
+    if (ageMillis < Timings.SOONEST_ANCHOR_MILLIS || shown < version) return false;
+    if (dueVersion == NONE) {
+      long stride = Math.max(1, Long.highestOneBit(Math.max(0, shown - version - 1)) * 2);
+      dueVersion = Math.ceilDiv(shown, stride) * stride;
+    }
+    if (shown < dueVersion && ageMillis < Timings.LATEST_ANCHOR_MILLIS) return false;
+    version = shown;
+    movedMillis += ageMillis;
+    dueVersion = NONE;
+    return true;
+  }
+
+  /** The versions at which a partition's anchor may lie, newest first. On the loop thread. */
+  public List<Long> of(int partition) {
+    return List.copyOf(byPartition.get(partition).versions.reversed());
+  }
+
+  /**
+   * Keeps the version at the end of a gap until the anchor has come there. On the loop thread.
+   *
+   * @return false if the replicas have dropped it already
+   */
+  public CompletableFuture<Boolean> keepTarget(int partition, long target) {
+    if (closed) return completedFuture(true);
+    Anchor anchor = byPartition.get(partition);
+    anchor.target = target;
+    return anchor
+        .pin(Request.Pin.TARGET, target, Timings.ANCHOR_MILLIS)
+        .handle((_, failure) -> failure == null || !Futures.isRefusal(failure, Reason.EXPIRED));
+  }
+
+  /** On the loop thread. */
+  public void close() {
+    closed = true;
+    for (Anchor anchor : byPartition) {
+      anchor.lift();
+      anchor.endGap();
+    }
+  }
+
+  private final class Anchor {
+    final int partition;
+
+    /** The last that was confirmed, and later ones whose answers have not come. */
+    final List<Long> versions = new ArrayList<>();
+
+    long target = NONE;
+    private long confirmed = NONE;
+    private long confirmedMillis;
+
+    Anchor(int partition) {
+      this.partition = partition;
+    }
+
+    void moveTo(long shown) {
+      long now = open.partitions.millis();
+      if (confirmed == shown && now - confirmedMillis < RENEW_MILLIS) return;
+      if (!versions.contains(shown)) versions.add(shown);
+      if (versions.size() > 1 + MOST_UNCONFIRMED) versions.remove(1);
+      Futures.when(
+          pin(Request.Pin.ANCHOR, shown, Timings.ANCHOR_MILLIS),
+          _ -> {
+            if (!versions.contains(shown)) return;
+            versions.removeIf(earlier -> earlier < shown);
+            confirmed = shown;
+            confirmedMillis = now;
+            if (target <= shown) endGap();
+          },
+          failure -> {
+            if (Futures.isRefusal(failure, Reason.EXPIRED)) versions.removeIf(it -> it == shown);
+          });
+    }
+
+    void lift() {
+      if (versions.isEmpty()) return;
+      versions.clear();
+      confirmed = NONE;
+      release(Request.Pin.ANCHOR);
+      release(Request.Pin.GAP);
+    }
+
+    void endGap() {
+      if (target == NONE) return;
+      target = NONE;
+      releaseGap();
+      // A pin that had to be sent again may arrive after that.
+      open.client.network.schedule(PATIENCE_MILLIS, this::releaseGap);
+    }
+
+    private void releaseGap() {
+      if (target != NONE || open.client.isClosed()) return;
+      release(Request.Pin.TARGET);
+      release(Request.Pin.GAP);
+    }
+
+    private void release(int role) {
+      var _ = pin(role, version(), 0);
+    }
+
+    /** At every replica, so that none is left with an old pin when the lead moves. */
+    CompletableFuture<?> pin(int role, long pinned, long millis) {
+      var pin = new Request.Pin(pinned, subscriber + role, millis);
+      return open.partitions.tellReplicas(partition, pin, PATIENCE_MILLIS);
+    }
+  }
+
+  private synchronized long version() {
+    return version;
+  }
+}
