@@ -6,8 +6,8 @@
 
 **Cause.** Followers and standbys counted from their own start.
 
-**The fix.** A follower counts from its target's newest state. Without a state either reports `+Inf`.
+**The fix.** A follower counts from its target's newest state. Without a state either reports `+Inf`. So does a follower whose target has lost a file, until a new base is saved; a later tester saw that its steps kept the lag low meanwhile.
 
-**Test.** `DatedStatesTest.aRestartedFollowerCountsItsLag...`.
+**Test.** `DatedStatesTest.aRestartedFollowerCountsItsLag...` and `TargetUpkeepTest.stepsCoverNothing...`.
 
 **Cost.** A first save or fill of over a minute raises the alert.

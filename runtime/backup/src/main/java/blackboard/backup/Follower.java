@@ -74,6 +74,9 @@ public final class Follower {
 
     void addedBase(Point base);
 
+    /** Whether the newest point can be restored. If not, the steps that are saved cover nothing. */
+    default void foundRestorable(boolean isSo) {}
+
     /** Something has failed, and the follower goes on. It may be told on any thread. */
     void setback(String what);
   }
@@ -137,7 +140,7 @@ public final class Follower {
             new Upkeep.Files(archive, attempts, files),
             clock,
             options.keep.toMillis(),
-            listener::setback,
+            listener,
             this::report,
             ended);
   }

@@ -31,7 +31,7 @@ final class Upkeep {
   private final Files files;
   private final NodesClock clock;
   private final long keepMillis;
-  private final Consumer<String> setbacks;
+  private final Follower.Listener listener;
   private final Chains chains;
   private final Pruner pruner;
   private final Duty inspecting;
@@ -51,14 +51,14 @@ final class Upkeep {
       Files files,
       NodesClock clock,
       long keepMillis,
-      Consumer<String> setbacks,
+      Follower.Listener listener,
       Consumer<Throwable> failures,
       CompletableFuture<?> end) {
     this.network = network;
     this.files = files;
     this.clock = clock;
     this.keepMillis = keepMillis;
-    this.setbacks = setbacks;
+    this.listener = listener;
     chains = new Chains(files.archive);
     pruner = new Pruner(files.archive, keepMillis);
     gapMillis = Math.clamp(keepMillis / 4, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS);
@@ -85,6 +85,7 @@ final class Upkeep {
     if (base.filter(it -> it.number() > added.number()).isEmpty()) base = Optional.of(added);
     knowsBase = true;
     addedBases++;
+    listener.foundRestorable(true);
     pruning.hurry();
   }
 
@@ -110,7 +111,8 @@ final class Upkeep {
               if (addedBases > basesBefore) return true;
               base = found.base;
               knowsBase = true;
-              if (base.isEmpty()) setbacks.accept(found.damage + ", so a new base is saved");
+              listener.foundRestorable(base.isPresent());
+              if (base.isEmpty()) listener.setback(found.damage + ", so a new base is saved");
               return true;
             },
             network);

@@ -45,6 +45,7 @@ final class FollowedPoints implements Follower.Listener {
   int turns;
 
   long resumedNanos;
+  boolean isRestorable = true;
 
   private final World world;
   private final SimCluster cluster;
@@ -73,6 +74,11 @@ final class FollowedPoints implements Follower.Listener {
   @Override
   public void resumed(long untilNanos) {
     resumedNanos = untilNanos;
+  }
+
+  @Override
+  public void foundRestorable(boolean isSo) {
+    isRestorable = isSo;
   }
 
   @Override

@@ -445,6 +445,24 @@ class StandbyTest extends FollowedLedger {
     assertThat(second.await(standby).number()).isEqualTo(saved.points.getLast().number());
   }
 
+  @Test
+  void anIdleOneWhoseClusterDoesNotAnswerTakesNoFurtherState() {
+    var second = new Script(3, 1, new Ledger(false, true));
+    start(false);
+    follow(USUAL);
+    var _ = standBy(second.clients.operator(), target, second.clients.process);
+    second.runFor(2 * SECONDS);
+    long before = standbyNanos;
+    second.cluster.nodes().forEach(SimNode::kill);
+    second.runFor(20 * SECONDS);
+    script.runFor(65 * SECONDS);
+    second.runFor(60 * SECONDS);
+
+    assertThat(saved.points).hasSizeGreaterThan(1);
+    assertThat(standbyNanos).isNotZero().isEqualTo(before);
+    assertThat(caveats).anyMatch(it -> it.contains("waits for its cluster"));
+  }
+
   /** Expected to fail: the clusters never talk, and a drill must not stop the original. */
   @Test
   void knownIssueTheOriginalStillConfirmsWritesAfterAPromotion() {

@@ -89,6 +89,22 @@ class TargetUpkeepTest extends FollowedLedger {
   }
 
   @Test
+  void stepsCoverNothingWhileALostBaseCannotBeReplaced() {
+    start(false);
+    script.await(script.space.write(LongStream.range(0, 5000).mapToObj(Receipt::new).toList()));
+    follow(new Follower.Options(Duration.ofSeconds(1), Duration.ofSeconds(20)));
+    target.files().clear();
+    target.quotaBytes().set(10_000);
+    script.runFor(8 * SECONDS);
+    catchUp();
+    assertThat(saved.isRestorable).isFalse();
+
+    target.quotaBytes().set(Long.MAX_VALUE);
+    script.runFor(2 * SECONDS);
+    assertThat(saved.isRestorable).isTrue();
+  }
+
+  @Test
   void statesFromBeforeAnOutageGoInTheirTime() {
     start(false);
     var options = keeping(Duration.ofSeconds(20));

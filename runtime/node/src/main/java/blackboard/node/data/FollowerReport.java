@@ -29,6 +29,7 @@ final class FollowerReport implements Follower.Listener {
   private final Lag lag = new Lag();
   private final long startNanos = System.nanoTime();
 
+  private volatile boolean isRestorable = true;
   private String lastSetback = "";
   private long setbackNanos;
   private long savedBytes;
@@ -72,6 +73,11 @@ final class FollowerReport implements Follower.Listener {
   }
 
   @Override
+  public void foundRestorable(boolean isSo) {
+    isRestorable = isSo;
+  }
+
+  @Override
   public void addedBase(Point base) {
     synchronized (this) {
       bases++;
@@ -103,7 +109,7 @@ final class FollowerReport implements Follower.Listener {
         "blackboard_backup_lag_seconds",
         "The target has every write that is older than this.",
         space,
-        lag.seconds());
+        isRestorable ? lag.seconds() : Double.POSITIVE_INFINITY);
     metrics.counter(
         "blackboard_backup_saved_bytes", "The rows of steps and bases.", space, savedBytes);
     metrics.counter(
