@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "carry-over",
     description = {
-      "Copy another space's traffic, incidents and origins to this one, which has the same graph.",
+      "Replace this space's traffic, incidents and origins by those of another with the same graph.",
       "Stop the feeds of both first."
     })
 public final class CarryOverCommand implements Runnable {
@@ -34,7 +34,7 @@ public final class CarryOverCommand implements Runnable {
     var progress = new StepPrinter();
     try (Blackboard connected = cluster.connect()) {
       connected.requireRole(Need.ADMIN, cluster.space);
-      CarryOver.run(open(connected, from), open(connected, cluster.space), progress);
+      CarryOver.run(connected, open(connected, from), open(connected, cluster.space), progress);
     }
     System.out.printf("Carried %s over to %s in %.1f s%n", from, cluster.space, progress.seconds());
   }

@@ -165,15 +165,16 @@ public final class LoadCommand implements Runnable {
           loaders.getLast().takeTurn();
         }
       }
+      if (replace || !all.stream().allMatch(ProfileOptions::isCar)) {
+        list.beginRound(replace ? all.stream().map(this::spaceOf).toList() : List.of());
+      }
       for (int i = 0; i < all.size(); i++) {
         ProfileFile one = all.get(i);
         boolean isCar = ProfileOptions.isCar(one);
         if (!isCar && share.isFirst()) {
           list.begin(ProfileOptions.entry(one));
         }
-        if (isCar && replace && share.isFirst()) {
-          list.settleSideRoads();
-        }
+
         boolean hasOrigins = named.isEmpty() ? isCar : named.contains(one);
         long edges = load(one, loaders.get(i), hasOrigins, progress);
         String whose = all.size() == 1 && isCar ? "" : " for " + one.profile().name();
@@ -182,7 +183,6 @@ public final class LoadCommand implements Runnable {
           continue;
         }
         if (isCar) {
-          list.settleSideRoads();
           list.noteCar(ProfileOptions.entry(one));
         } else {
           list.finish(ProfileOptions.entry(one), edges);
@@ -191,9 +191,7 @@ public final class LoadCommand implements Runnable {
             "Loaded %,d vertices, %,d edges and %,d origins%s in %.1f s%n",
             vertices, edges, loaders.get(i).originCount(), whose, progress.seconds());
       }
-      if (replace && share.isFirst()) {
-        list.forgetLostRoads();
-      }
+      list.endRound();
     }
   }
 

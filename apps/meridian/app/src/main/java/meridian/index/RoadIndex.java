@@ -64,6 +64,7 @@ import meridian.rules.FeedCopy;
 import meridian.rules.FeedTime;
 import meridian.rules.IdPage;
 import meridian.rules.Incident;
+import meridian.rules.LastPlaces;
 import meridian.rules.Names;
 import meridian.rules.Outpost;
 import meridian.rules.Places;
@@ -71,6 +72,7 @@ import meridian.rules.ProfileRow;
 import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.SideMove;
+import meridian.rules.SidePlace;
 import meridian.rules.SideRoad;
 import meridian.rules.Standing;
 import meridian.rules.Streets;
@@ -113,6 +115,8 @@ public final class RoadIndex {
           BuildStart.class,
           ProfileRow.class,
           SideRoad.class,
+          SidePlace.class,
+          LastPlaces.class,
           SideMove.SideState.class,
           FeedCopy.Copied.class);
 

@@ -21,6 +21,7 @@ import meridian.rules.Change;
 import meridian.rules.Consignment;
 import meridian.rules.Delivery;
 import meridian.rules.FeedEnd;
+import meridian.rules.FeedMark;
 import meridian.rules.Steer;
 
 /**
@@ -113,6 +114,14 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         .apply(consigning)
         .thenCompose(
             outcome -> wasBegunInSteps.get() ? noteEnd(space, outcome) : awaitTask(space, outcome));
+  }
+
+  /** Moves the mark past a request whose rows are all saved, though none was for a cell. */
+  CompletableFuture<Writer.Outcome> passedBy(Writer.Outcome outcome, Space space) {
+    return space
+        .async()
+        .write(new FeedMark.Raise(end.feed(), end.offset()))
+        .thenApply(_ -> outcome);
   }
 
   private CompletableFuture<Writer.Outcome> awaitTask(Space space, Writer.Outcome outcome) {

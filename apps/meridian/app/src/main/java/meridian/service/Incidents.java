@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +21,24 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.index.RoadIndex;
+import meridian.index.profile.Ends;
+import meridian.index.profile.IncidentPlaces;
+import meridian.index.profile.PlacedRoad;
 import meridian.index.traffic.Segment;
 import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficRows;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
+import meridian.rules.LastPlaces;
+import meridian.rules.LastPlaces.Spot;
+import meridian.rules.RoadPlace;
+import meridian.rules.Steer;
 
 /** Begins, ends and lists incidents. */
 final class Incidents {
@@ -63,24 +70,59 @@ final class Incidents {
     return change(
         call,
         to ->
-            save(call, to, beginning(call, name, _ -> false))
+            save(call, to, beginning(call, name, Map.of()))
                 .exceptionallyCompose(failure -> putElsewhere(call, name, to, failure)));
   }
 
-  private Writer.Translator beginning(HttpCall call, String name, IntPredicate excused) {
+  /**
+   * @param elsewhere the places of those edges that other profiles have
+   */
+  private Writer.Translator beginning(HttpCall call, String name, Map<Ends, RoadPlace> elsewhere) {
     return (index, wanted) -> {
       var asked = IncidentRequest.of(call.body());
+      long[] ends = asked.ends();
       // A retired map is only asked for a first attempt, which another profile may have excused.
-      boolean isRetired = index.isMap() && index.catalog().key() != Catalog.KEY;
-      return index
-          .rows(wanted)
-          .incident(
-              idOf(call, name),
-              name,
-              asked.ends(),
-              endMillis(asked.ttlSeconds()),
-              isRetired ? _ -> true : excused);
+      boolean isRetired = isRetired(index);
+      TrafficBatch batch =
+          index
+              .rows(wanted)
+              .incident(
+                  idOf(call, name),
+                  name,
+                  ends,
+                  endMillis(asked.ttlSeconds()),
+                  i -> isRetired || elsewhere.containsKey(new Ends(ends[2 * i], ends[2 * i + 1])));
+      return elsewhere.isEmpty() || batch.tuples().isEmpty()
+          ? batch
+          : withoutNamesakes((IncidentReport) batch.tuples().getFirst(), index, elsewhere);
     };
+  }
+
+  private static boolean isRetired(RoadIndex index) {
+    return index.isMap() && index.catalog().key() != Catalog.KEY;
+  }
+
+  /** The car's map may have the ids of another profile's road, far from that road. */
+  private static TrafficBatch withoutNamesakes(
+      IncidentReport all, RoadIndex index, Map<Ends, RoadPlace> elsewhere) {
+    TrafficRows rows = index.rows(_ -> true);
+    Incident it = all.incident();
+    long[] own =
+        Ends.in(it.ends())
+            .filter(edge -> {
+              Segment segment = index.segment(edge.from(), edge.to());
+              return segment != null
+                  && (segment.loaded()
+                      || rows.place(segment)
+                          .isSame(elsewhere.getOrDefault(edge, RoadPlace.UNKNOWN)));
+            })
+            .flatMapToLong(edge -> LongStream.of(edge.from(), edge.to()))
+            .toArray();
+    IncidentReport kept = rows.blocksOfListed(it.id(), own);
+    var listed =
+        new Incident(it.id(), it.name(), it.ends(), it.endMillis(), kept.incident().cells(), 0);
+    return TrafficBatch.ofTuples(
+        1, _ -> true, _ -> new IncidentReport(all.map(), listed, kept.blocks()));
   }
 
   /** The car lists an incident even on roads that only other profiles have. */
@@ -99,24 +141,50 @@ final class Incidents {
                         .toList()),
             call.executor())
         .thenComposeAsync(
-            known ->
-                known.isEmpty()
-                    ? CompletableFuture.failedFuture(failure)
-                    : save(
-                        call,
-                        to,
-                        beginning(call, name, i -> known.stream().anyMatch(it -> it.get(i)))),
+            known -> {
+              Map<Ends, RoadPlace> places = new LinkedHashMap<>();
+              known.forEach(some -> some.forEach(places::putIfAbsent));
+              return known.isEmpty()
+                  ? CompletableFuture.failedFuture(failure)
+                  : saveWithPlaces(call, name, places);
+            },
             call.executor());
   }
 
-  private static BitSet edgesIn(RoadIndex index, HttpCall call) {
-    long[] ends = IncidentRequest.of(call.body()).ends();
-    var known = new BitSet();
-    for (int i = 0; i < ends.length; i += 2) {
-      Segment segment = index.segment(ends[i], ends[i + 1]);
-      known.set(i / 2, segment != null && segment.loaded());
-    }
+  private static Map<Ends, RoadPlace> edgesIn(RoadIndex index, HttpCall call) {
+    Map<Ends, RoadPlace> known = new LinkedHashMap<>();
+    Ends.in(IncidentRequest.of(call.body()).ends())
+        .forEach(edge -> {
+          Segment segment = index.segment(edge.from(), edge.to());
+          if (segment != null && segment.loaded()) {
+            known.put(edge, index.rows(_ -> true).place(segment));
+          }
+        });
     return known;
+  }
+
+  /** Its places are saved first, but only once the car's map has accepted all its edges. */
+  private CompletableFuture<Writer.Outcome> saveWithPlaces(
+      HttpCall call, String name, Map<Ends, RoadPlace> places) {
+    Writer.Translator report = beginning(call, name, places);
+    if (!PlacedRoad.areKeptIn(link.space())) {
+      return save(call, link, report);
+    }
+    List<Spot> spots =
+        places.entrySet().stream()
+            .flatMap(it -> IncidentPlaces.spots(it.getKey(), it.getValue()))
+            .distinct()
+            .toList();
+    Writer.Translator noting =
+        (index, wanted) -> {
+          var _ = report.translate(index, wanted);
+          return TrafficBatch.ofTuples(
+              1,
+              wanted,
+              _ -> isRetired(index) ? Steer.NOTHING : new LastPlaces(idOf(call, name), spots));
+        };
+    return link.write(call, "\nplaces", Traffic.isLarge(call), noting, saverOf(call, link))
+        .thenComposeAsync(_ -> save(call, link, report), call.executor());
   }
 
   /** Ending an unknown incident succeeds, since it may just have ended by itself. */
@@ -136,8 +204,11 @@ final class Incidents {
 
   private static CompletableFuture<Writer.Outcome> save(
       HttpCall call, SpaceLink to, Writer.Translator translator) {
-    Writer.Saver saver = (space, tuples) -> to.timedWrites.save(call, space, tuples);
-    return to.write(call, Traffic.isLarge(call), translator, saver);
+    return to.write(call, Traffic.isLarge(call), translator, saverOf(call, to));
+  }
+
+  private static Writer.Saver saverOf(HttpCall call, SpaceLink to) {
+    return (space, tuples) -> to.timedWrites.save(call, space, tuples);
   }
 
   private static String name(HttpCall call) {

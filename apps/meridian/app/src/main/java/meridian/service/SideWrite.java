@@ -9,22 +9,31 @@ import blackboard.web.HttpError;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.index.RoadIndex;
+import meridian.index.profile.Ends;
 import meridian.index.profile.MapRoads;
+import meridian.index.profile.PlacedRoad;
 import meridian.index.profile.SideMover;
 import meridian.index.traffic.EdgeCopies;
 import meridian.index.traffic.EdgeCopies.Row;
 import meridian.index.traffic.Segment;
 import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficBatch.Remark;
 import meridian.index.traffic.TrafficRows;
 import meridian.index.traffic.TrafficRows.Taken;
 import meridian.rules.Change;
+import meridian.rules.RoadPlace;
 import meridian.rules.SideRows;
 import meridian.rules.SideRows.SideRow;
 import meridian.service.Profiles.Member;
@@ -44,8 +53,8 @@ record SideWrite(
     boolean areSpeeds,
     boolean mayHideRoads) {
   /** The rows that were saved, and their run. */
-  private record Side(List<Taken> rows, long run) {
-    static final Side NONE = new Side(List.of(), 0);
+  private record Side(List<Taken> rows, long run, List<Remark> warnings) {
+    static final Side NONE = new Side(List.of(), 0, List.of());
   }
 
   /** Gives the car's outcome, in which a row is rejected only if no profile has its road. */
@@ -76,14 +85,28 @@ record SideWrite(
    */
   CompletableFuture<Writer.Outcome> around(
       FeedPlace place, Supplier<CompletableFuture<Writer.Outcome>> carsRows) {
+    var hasMoved = new AtomicBoolean();
+    Supplier<CompletableFuture<Writer.Outcome>> noted =
+        () ->
+            carsRows
+                .get()
+                .thenApply(cars -> {
+                  hasMoved.set(cars.runs().length > cars.rejections().size());
+                  return cars;
+                });
     return car.profiles
         .fed()
         .thenCompose(members ->
             members.isEmpty()
-                ? carsRows.get().thenCompose(this::after)
+                ? noted.get().thenCompose(this::after)
                 : place
                     .wasSaved(car.space())
-                    .thenCompose(wasSaved -> around(members, wasSaved, carsRows)));
+                    .thenCompose(wasSaved -> around(members, wasSaved, noted)))
+        .thenCompose(all ->
+            hasMoved.get() || all.runs().length == all.rejections().size()
+                ? completedFuture(all)
+                : completedFuture(all)
+                    .thenComposeAsync(_ -> place.passedBy(all, car.space()), call.executor()));
   }
 
   private CompletableFuture<Writer.Outcome> around(
@@ -96,7 +119,9 @@ record SideWrite(
                 find(members, _ -> true, _ -> false, map)
                     .thenComposeAsync(
                         rows ->
-                            wasSaved ? completedFuture(new Side(rows, 0)) : save(rows, "\nahead"),
+                            wasSaved
+                                ? completedFuture(new Side(rows, 0, List.of()))
+                                : save(rows, "\nahead"),
                         call.executor())
                     .thenComposeAsync(
                         side ->
@@ -126,29 +151,43 @@ record SideWrite(
     return taken;
   }
 
-  private static List<Taken> lacking(
+  private List<Taken> lacking(
       MirrorView view, long map, List<List<Taken>> found, IntPredicate isRejected) {
     MapRoads cars = MapRoads.of(view, map);
+    Map<Ends, RoadPlace> first = new HashMap<>();
     return found.stream()
         .flatMap(List::stream)
-        .filter(it -> isRejected.test(it.row()) || !cars.has(it.road().from(), it.road().to()))
+        .filter(it -> isRejected.test(it.row()) || !hasRoad(cars, it))
+        // Two profiles' maps may give the same ids to different roads, while they are released.
+        .filter(it ->
+            first
+                .computeIfAbsent(new Ends(it.road().from(), it.road().to()), _ -> it.place())
+                .isSame(it.place()))
         .distinct()
         .sorted(Comparator.comparingInt(Taken::row))
         .toList();
+  }
+
+  /** Ids that a row gives mean the car's road if it has one. Those of a way come from a map. */
+  private boolean hasRoad(MapRoads cars, Taken it) {
+    return cars.placeOf(it.road().from(), it.road().to())
+        .filter(place -> !(areSpeeds && mayHideRoads) || place.isSame(it.place()))
+        .isPresent();
   }
 
   private CompletableFuture<Side> save(List<Taken> rows, String keySuffix) {
     if (rows.isEmpty()) {
       return completedFuture(Side.NONE);
     }
-    var hasChanges = new AtomicBoolean();
+    var last = new AtomicReference<>(new Sorted());
     var translator =
         new Writer.Translator() {
           @Override
           public TrafficBatch translate(RoadIndex index, IntPredicate left) {
-            SideRows tuple = tuple(rows, index);
-            hasChanges.set(!tuple.changes().isEmpty());
-            return TrafficBatch.ofTuples(1, left, _ -> tuple);
+            var sorted = new Sorted();
+            rows.forEach(it -> sorted.add(it, index));
+            last.set(sorted);
+            return TrafficBatch.ofTuples(1, left, _ -> sorted.tuple(index));
           }
 
           @Override
@@ -158,30 +197,73 @@ record SideWrite(
         };
     Writer.Saver saver =
         SentAt.bound(call, (space, tuples) -> car.timedWrites.save(call, space, tuples));
-    return car.write(call, keySuffix, Traffic.isLarge(call), translator, saver)
+    return withAddedEdges(rows)
+        .thenComposeAsync(
+            _ -> car.write(call, keySuffix, Traffic.isLarge(call), translator, saver),
+            call.executor())
         // Changes reach their cells only in their run, where a later request could pass them.
         .thenCompose(saved ->
             car.mirror()
-                .atLeast(hasChanges.get() ? saved.run() : 0, Writer.PATIENCE)
-                .thenApply(_ -> new Side(rows, saved.run())));
+                .atLeast(last.get().forCells.isEmpty() ? 0 : saved.run(), Writer.PATIENCE)
+                .thenApply(_ -> new Side(rows, saved.run(), last.get().warnings)));
   }
 
-  private SideRows tuple(List<Taken> rows, RoadIndex index) {
-    List<SideRow> aside = new ArrayList<>();
-    List<Row> gained = new ArrayList<>();
-    for (Taken one : rows) {
+  /** Waits until the mirror has any edge that an acknowledged row has added for these roads. */
+  private CompletableFuture<?> withAddedEdges(List<Taken> rows) {
+    return car.mirror()
+        .latest()
+        .compute(view -> {
+          RoadIndex index = RoadIndex.of(view);
+          return rows.stream()
+              .anyMatch(it -> index.hasVertex(it.road().from()) && index.hasVertex(it.road().to()));
+        })
+        .thenCompose(mayHaveAny ->
+            mayHaveAny
+                ? car.mirror().fresh(Writer.PATIENCE).thenApply(_ -> true)
+                : completedFuture(true));
+  }
+
+  /** Rows by where they go under one of the car's maps, which may have gained their roads. */
+  private final class Sorted {
+    final List<SideRow> aside = new ArrayList<>();
+    final List<RoadPlace> places = new ArrayList<>();
+    final List<Row> forCells = new ArrayList<>();
+    final List<Remark> warnings = new ArrayList<>();
+
+    void add(Taken one, RoadIndex index) {
       Row road = one.road();
-      Segment segment = index.segment(road.from(), road.to());
+      TrafficRows cars = index.rows(_ -> true);
+      Segment segment =
+          Optional.ofNullable(index.segment(road.from(), road.to()))
+              .filter(it -> cars.place(it).isSame(one.place()))
+              .orElse(null);
       if (segment != null && segment.loaded()) {
-        int weight = index.rows(_ -> true).fitted(road.weight(), one.metres(), segment);
-        gained.add(new Row(road.from(), road.to(), weight, road.stamp()));
-      } else {
-        aside.add(new SideRow(road.from(), road.to(), road.weight(), road.stamp(), one.metres()));
+        int weight = cars.fitted(road.weight(), one.metres(), segment);
+        forCells.add(new Row(road.from(), road.to(), weight, road.stamp()));
+        return;
+      }
+      aside.add(new SideRow(road.from(), road.to(), road.weight(), road.stamp(), one.metres()));
+      places.add(one.place());
+      // With add=true the car has taken the row itself.
+      if (segment != null && (areSpeeds || !mayHideRoads) && cars.isAdded(segment)) {
+        if (areSpeeds) {
+          warnings.add(
+              new Remark(
+                  one.row() + 1,
+                  "the car's edge from %d to %d was added, so it takes no speeds; send it a weight or closed"
+                      .formatted(road.from(), road.to())));
+        } else {
+          forCells.add(road);
+        }
       }
     }
-    List<Change> changes =
-        EdgeCopies.changes(gained, areSpeeds, index).stream().map(Change.class::cast).toList();
-    return new SideRows(index.catalog().map(), areSpeeds, aside, changes);
+
+    Record tuple(RoadIndex index) {
+      List<Change> changes =
+          EdgeCopies.changes(forCells, areSpeeds, index).stream().map(Change.class::cast).toList();
+      return PlacedRoad.writing(
+          car.space(), new SideRows(index.catalog().map(), areSpeeds, aside, changes), places);
+    }
   }
 
   private static Writer.Outcome joined(Writer.Outcome cars, Side side) {
@@ -194,7 +276,13 @@ record SideWrite(
     }
     var rejections = cars.rejections().stream().filter(it -> !saved.get(it.row())).toList();
     return new Writer.Outcome(
-        runs, rejections, cars.warnings(), Math.max(run, cars.run()), cars.map());
+        runs,
+        rejections,
+        Stream.concat(cars.warnings().stream(), side.warnings.stream())
+            .sorted(Comparator.comparingInt(Remark::row))
+            .toList(),
+        Math.max(run, cars.run()),
+        cars.map());
   }
 
   /** A refusal would say that nothing was applied, so it becomes a reason to try again. */

@@ -14,14 +14,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.graph.Columns;
+import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.index.MeridianSpace;
+import meridian.index.Standings;
 import meridian.index.build.CellTree;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.CarryOver;
 import meridian.index.release.Leftovers;
 import meridian.osm.GridTown;
+import meridian.osm.MapText;
 import meridian.osm.OpenStreetMap;
 import meridian.rules.Blueprints;
 import meridian.rules.FeedMark;
@@ -59,11 +62,11 @@ class CarryOverTest {
     List<String> before = answers();
 
     Space other = load(OTHER, Blueprints.WITHOUT_TIERS, SIDE, 9);
-    CarryOver.run(old, other, _ -> {});
+    CarryOver.run(rig.node.client(), old, other, _ -> {});
     rig.node.client().drop(FeedRig.SPACE);
     Space next = load(FeedRig.SPACE, Blueprints.TALL, SIDE, 2);
-    CarryOver.run(other, next, _ -> {});
-    CarryOver.run(other, next, _ -> {});
+    CarryOver.run(rig.node.client(), other, next, _ -> {});
+    CarryOver.run(rig.node.client(), other, next, _ -> {});
     rig.serve(_ -> {});
 
     assertThat(answers()).isEqualTo(before);
@@ -82,11 +85,53 @@ class CarryOverTest {
   }
 
   @Test
+  void aSecondAttemptUndoesWhatTheFeedHasSinceUndone() throws Exception {
+    Space old = load(FeedRig.SPACE, Blueprints.WITHOUT_TIERS, SIDE, 9);
+    Space next = load(OTHER, Blueprints.TALL, SIDE, 4);
+    rig.serve(_ -> {});
+    rig.ok("POST /v1/origins", "depot,1,99999 yard,2,99999");
+    rig.ok("POST /v1/traffic?add=true", "1,2,7 2,3,closed 1,13014,50 13,14,11");
+    rig.ok("PUT /v1/incidents/works", "{\"edges\":[[9,10]]}");
+    assertThatThrownBy(() -> CarryOver.run(rig.node.client(), next, old, _ -> {}))
+        .hasMessageContaining("would erase");
+    CarryOver.run(rig.node.client(), old, next, _ -> {});
+    rig.ok("POST /v1/traffic?add=true", "1,2,reset 2,3,open 1,13014,reset");
+    rig.ok("DELETE /v1/incidents/works", "");
+    rig.ok("DELETE /v1/origins/yard", "");
+    List<String> before = answers();
+
+    CarryOver.run(rig.node.client(), old, next, _ -> {});
+
+    rig.serve(OTHER, false, _ -> {});
+    assertThat(answers()).isEqualTo(before);
+    assertThat(Standings.origins(next)).extracting(Origin::name).containsExactly("depot");
+  }
+
+  @Test
+  void aGraphWithTheSameCountsAndPlacesButOtherEdgesIsRefused() {
+    List<Space> spaces =
+        Stream.of(1, 2)
+            .map(end -> {
+              var map = new MapText().node(1, 0, 0, "").node(2, 1, 0, "").node(3, 0, 1, "");
+              map.way(1, "highway=primary", 1, 2).way(2, "highway=primary", 3, end);
+              var cluster = rig.node.client();
+              new Loader(cluster, OTHER + end, Deployment.withPartitions(2), _ -> {})
+                  .load(map.read(folder), List.of(), false);
+              return MeridianSpace.open(cluster, cluster.find(OTHER + end).orElseThrow());
+            })
+            .toList();
+    assertThatThrownBy(
+            () -> CarryOver.run(rig.node.client(), spaces.get(0), spaces.get(1), _ -> {}))
+        .hasMessageContaining("graphs");
+  }
+
+  @Test
   void anotherGraphIsRefused() {
     Space one = load(FeedRig.SPACE, Blueprints.WITHOUT_TIERS, SIDE, 9);
     Space other = load(OTHER, Blueprints.WITHOUT_TIERS, SIDE + 1, 9);
 
-    assertThatThrownBy(() -> CarryOver.run(one, other, _ -> {})).hasMessageContaining("graphs");
+    assertThatThrownBy(() -> CarryOver.run(rig.node.client(), one, other, _ -> {}))
+        .hasMessageContaining("graphs");
   }
 
   private List<String> answers() {

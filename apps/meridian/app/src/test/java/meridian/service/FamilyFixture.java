@@ -18,22 +18,27 @@ final class FamilyFixture {
   static final List<String> SPACES =
       List.of(FeedRig.SPACE, FeedRig.SPACE + "-truck", FeedRig.SPACE + "-transit");
 
+  private static final List<String> MEMBERS = List.of("car", "truck", "transit");
+
   private FamilyFixture() {}
 
   /** In a cluster whose upgrade is not finalized. */
   static FeedRig restored(Path folder) throws Exception {
     var rig = new FeedRig(Embedded.start(folder.resolve("node"), FormatLevel.FLOOR.number()));
-    Path zip = Path.of(FamilyFixture.class.getResource("/family-7.zip").toURI());
-    try (FileSystem fixture = FileSystems.newFileSystem(zip)) {
-      List<String> files = List.of("car", "truck", "transit");
-      for (int i = 0; i < files.size(); i++) {
-        Restore.from(
-            fixture.getPath(files.get(i)),
-            rig.node.client(),
-            Optional.of(SPACES.get(i)),
-            OptionalInt.empty());
-      }
+    for (String member : MEMBERS) {
+      restore(rig, member);
     }
     return rig;
+  }
+
+  static void restore(FeedRig rig, String member) throws Exception {
+    Path zip = Path.of(FamilyFixture.class.getResource("/family-7.zip").toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip)) {
+      Restore.from(
+          fixture.getPath(member),
+          rig.node.client(),
+          Optional.of(SPACES.get(MEMBERS.indexOf(member))),
+          OptionalInt.empty());
+    }
   }
 }

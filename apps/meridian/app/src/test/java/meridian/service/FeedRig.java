@@ -1,6 +1,7 @@
 package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Deployment;
 import blackboard.client.Space;
@@ -55,8 +56,13 @@ final class FeedRig implements AutoCloseable {
   }
 
   void load(ProfileFile file, Path map, int partitions, Consumer<String> progress) {
+    load(SPACE, file, map, partitions, progress);
+  }
+
+  void load(
+      String carSpace, ProfileFile file, Path map, int partitions, Consumer<String> progress) {
     Profile profile = file.profile();
-    var list = new ProfileList(node.client(), SPACE, progress);
+    var list = new ProfileList(node.client(), carSpace, progress);
     var entry =
         new ProfileList.Entry(profile.name(), file.text(), profile.drives(), profile.topSpeed());
     StoredMap stored =
@@ -72,6 +78,18 @@ final class FeedRig implements AutoCloseable {
             progress)
         .load(graph, List.of(), true);
     list.finish(entry, graph.edgeCount());
+  }
+
+  /** Leaves all that follows the switch undone. */
+  void releaseAndDieAtTheSwitch(Graph graph) {
+    Consumer<String> dying =
+        step -> {
+          if (step.contains("is served from")) throw new IllegalStateException("killed");
+        };
+    assertThatThrownBy(() ->
+            new Loader(node.client(), SPACE, Deployment.DEFAULT, dying)
+                .load(graph, List.of(), true))
+        .hasMessage("killed");
   }
 
   Space space() {

@@ -213,23 +213,23 @@ class ProfilesTest {
         new MapText()
             .node(1, 0, 0, "")
             .node(3, 10, 0, "")
-            .node(5, 10, -16, "")
+            .node(5, 7, -11.2, "")
             .way(1, "highway=primary", 1, 3)
             .way(3, "highway=primary,access=no,hgv=yes", 1, 5, 3);
     release(next);
     assertThat(rig.ok("GET /v1/traffic?profile=truck", "").path("rows")).hasSize(2);
     assertThat(route("truck", 1, 5).path("time").asLong())
-        .isCloseTo(2 * before, withinPercentage(1));
+        .isCloseTo(before * 14 / 10, withinPercentage(1));
     release(town(""));
     assertThat(rig.changes()).isEmpty();
   }
 
   private void release(MapText map) throws Exception {
-    rig.loader(2, _ -> {}).load(map.read(folder), List.of(), true);
     var list = new ProfileList(rig.node.client(), FeedRig.SPACE, _ -> {});
-    list.settleSideRoads();
+    list.beginRound(List.of(FeedRig.SPACE));
+    rig.loader(2, _ -> {}).load(map.read(folder), List.of(), true);
     rig.load(TRUCK, map.write(folder), _ -> {});
-    list.forgetLostRoads();
+    list.endRound();
   }
 
   @Test
@@ -266,7 +266,7 @@ class ProfilesTest {
     rig.ok("POST /v1/traffic", "1,5,closed");
     first.close();
     MapText opened = town("").way(5, "highway=primary", 1, 5);
-    rig.loader(2, _ -> {}).load(opened.read(folder), List.of(), true);
+    rig.releaseAndDieAtTheSwitch(opened.read(folder));
     Space car = rig.space();
     try (Mirror mirror = car.mirror(1 << 24, RoadIndex.TABLES)) {
       mirror.fresh(Writer.PATIENCE).join();
@@ -313,6 +313,16 @@ class ProfilesTest {
     assertThat(route("truck", 1, 5).path("time").asLong()).isEqualTo(70_000);
     rig.ok("POST /v1/traffic", "1,5,80000");
     rig.ok("POST /v1/traffic?feed=1f-5-again-in-" + space, "1,5,70000 1,2,60000 1,6,9");
+    assertThat(route("truck", 1, 5).path("time").asLong()).isEqualTo(80_000);
+  }
+
+  @Test
+  void aTopicsBatchOfOnlyTrucksRoadsMovesItsMark() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    String space = MeridianSpace.lastingName(rig.node.client(), rig.space().spec());
+    rig.ok("POST /v1/traffic?feed=1f-5-in-" + space, "1,5,70000");
+    rig.ok("POST /v1/traffic", "1,5,80000");
+    rig.ok("POST /v1/traffic?feed=1f-5-again-in-" + space, "1,5,70000");
     assertThat(route("truck", 1, 5).path("time").asLong()).isEqualTo(80_000);
   }
 

@@ -22,6 +22,7 @@ import meridian.index.profile.FeedCopier;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
 import meridian.rules.FeedCopy;
+import meridian.rules.FeedCopy.Copied;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,7 +68,17 @@ class RivalCopiersTest {
       history.put(written.version(), traffic(written));
       assertThat(copiers.get(random.nextInt(2)).copy()).isTrue();
 
-      own.write(made.get(Math.max(0, made.size() - 1 - random.nextInt(3))));
+      FeedCopy copy = made.get(Math.max(0, made.size() - 1 - random.nextInt(3)));
+      if (random.nextInt(3) == 0 && through > 0) {
+        // As a large copy comes, whose copier may stop before its last part.
+        Copied end = copy.result();
+        var between =
+            new Copied(end.token() / 2, end.basis(), through, end.newest(), end.blocked());
+        own.write(new FeedCopy(copy.after(), between, copy.changes()));
+        if (random.nextBoolean()) own.write(new FeedCopy(between.token(), end, List.of()));
+      } else {
+        own.write(copy);
+      }
       MirrorView view = fresh(owns);
       long now = FeedCopier.copied(view).through();
       assertThat(now).isGreaterThanOrEqualTo(through);

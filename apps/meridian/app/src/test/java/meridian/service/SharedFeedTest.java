@@ -128,15 +128,19 @@ class SharedFeedTest {
     Set<Integer> had = maps.getOrDefault(profile, Set.of());
     maps.put(profile, has);
     if (profile.equals("car")) {
-      rig.loader(partitions, _ -> {}).load(map.read(folder), List.of(), true);
+      rig.loader(
+              partitions,
+              step -> {
+                if (step.contains("is served from")) race();
+              })
+          .load(map.read(folder), List.of(), true);
       roads.keySet().removeIf(it -> had.contains(it) && !isKnown(it));
-      race();
     } else {
       rig.load(FILES.get(profile), map.write(folder), partitions, _ -> {});
     }
   }
 
-  /** The loader has left the moving to others, and this one's parts will also come again. */
+  /** The loader has not yet begun to move side roads, and this one's parts will also come again. */
   private void race() {
     if (maps.size() > 1 && random.nextBoolean()) {
       Space car = rig.space();

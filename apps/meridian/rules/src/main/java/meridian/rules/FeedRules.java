@@ -17,6 +17,7 @@ final class FeedRules {
 
   private final Keys<Long> keys;
   private final Table<Long, Catalog> catalogs;
+  private final Bag<Long, IncidentReport.Restated> restatements;
   private final Table<Long, FeedMark> marks;
   private final Bag<Long, FeedMark.Raise> raises;
   private final Bag<Long, Consignment> consignments;
@@ -24,8 +25,13 @@ final class FeedRules {
   /**
    * @param keys ones from which any cell may be emitted to
    */
-  FeedRules(Rules rules, Keys<Long> keys, Table<Long, Catalog> catalogs) {
+  FeedRules(
+      Rules rules,
+      Keys<Long> keys,
+      Table<Long, Catalog> catalogs,
+      Bag<Long, IncidentReport.Restated> restatements) {
     this.keys = keys;
+    this.restatements = restatements;
     this.catalogs = catalogs;
     marks = rules.table(FeedMark.class, keys, it -> FeedMark.keyOf(it.feed()), FeedMark::feed);
     raises = rules.bag(FeedMark.Raise.class, keys, it -> FeedMark.keyOf(it.feed()));
@@ -67,7 +73,8 @@ final class FeedRules {
             way.send(served.get().map(), it.changes(), out);
           }
         });
-    ProfileRules.define(rules, keys, catalogs, way);
+    new ProfileRules(rules, keys, catalogs, way, restatements).define(rules, keys);
+    CopyRules.define(rules, keys, catalogs, way);
   }
 
   private static boolean raise(Rows<FeedMark> rows, long feed, long offset) {

@@ -27,7 +27,7 @@ final class IncidentRules {
   private final CellMail mail;
   private final Table<Long, Incident> incidents;
   private final Bag<Long, IncidentReport> reports;
-  private final Bag<Long, IncidentReport.Restated> restatements;
+  final Bag<Long, IncidentReport.Restated> restatements;
   private final Bag<Long, Incident.Deadline> deadlines;
   private final Table<Long, NextBlocks> nextBlocks;
   private final Bag<Long, Incident.Narrowing> narrowings;

@@ -3,8 +3,8 @@ package meridian.rules;
 import java.util.List;
 
 /**
- * Where an incident's vertices lay before releases dropped them, by which a loader tells whether
- * their ids come back as the same. No rule reads it.
+ * Where the ends of an incident's edges lay when a map last had them, if the car's lacks them. It
+ * tells whether those ids name the same roads in another map. No rule reads it.
  */
 public record LastPlaces(long incident, List<LastPlaces.Spot> spots) {
   /** A vertex's id in the map's file, and its place in millionths of a degree. */

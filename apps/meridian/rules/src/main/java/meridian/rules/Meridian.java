@@ -254,7 +254,8 @@ public final class Meridian extends MeridianProgram {
     releasing.define(rules);
     stranding.define(rules);
     Turnarounds.define(rules, mail, shapes, places, stage);
-    new IncidentRules(rules, numbers, catalogs, mail, releasing).define(rules);
+    var incidents = new IncidentRules(rules, numbers, catalogs, mail, releasing);
+    incidents.define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(LastPlaces.class, numbers, LastPlaces::incident);
     rules.table(FeedEnd.class, numbers, FeedEnd::feed);
@@ -264,9 +265,12 @@ public final class Meridian extends MeridianProgram {
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     rules.table(ProfileRow.class, numbers, _ -> Catalog.KEY, ProfileRow::id);
-    // The rules of 0.6.0 would not see the stranded writes that these have parked.
-    rules.dataVersion(3);
-    return new Parts(releasing.building, mail, new FeedRules(rules, placing.maps(), catalogs));
+    // The rules of 0.7.0 would lose a held copy, and leave side roads' places as they were.
+    rules.dataVersion(4);
+    return new Parts(
+        releasing.building,
+        mail,
+        new FeedRules(rules, placing.maps(), catalogs, incidents.restatements));
   }
 
   /** A cell that has not been handed over is served, or is the next map's. */

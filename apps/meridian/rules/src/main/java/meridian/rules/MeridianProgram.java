@@ -21,6 +21,9 @@ import blackboard.api.Program;
   Consignment.class,
   SideRows.class,
   SideMove.class,
+  PlacedRows.class,
+  PlacedMove.class,
+  LastPlaces.class,
   FeedCopy.class,
   GrowthClaim.class
 })

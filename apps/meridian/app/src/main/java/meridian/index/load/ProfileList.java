@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
@@ -20,11 +19,12 @@ import meridian.index.Nodes;
 import meridian.index.RoadIndex;
 import meridian.index.profile.FeedCopier;
 import meridian.index.profile.SideMover;
+import meridian.index.profile.SideReviewer;
 import meridian.index.release.Release;
+import meridian.osm.Profile;
 import meridian.rules.Catalog;
 import meridian.rules.ProfileRow;
 import meridian.rules.SideMove;
-import meridian.rules.SideRows;
 import meridian.rules.Steer;
 
 /**
@@ -33,7 +33,7 @@ import meridian.rules.Steer;
  */
 public final class ProfileList {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final Duration FORGETTING = Duration.ofSeconds(30);
+
   private static final long CACHE_BYTES = 64 << 20;
 
   /**
@@ -52,6 +52,8 @@ public final class ProfileList {
   private final Blackboard cluster;
   private final String carSpace;
   private final Consumer<String> progress;
+  private Optional<SideReviewer> reviewer = Optional.empty();
+  private boolean releases;
 
   public ProfileList(Blackboard cluster, String carSpace, Consumer<String> progress) {
     this.cluster = cluster;
@@ -199,30 +201,60 @@ public final class ProfileList {
   }
 
   /**
-   * Comes before and after a release of the car's map, and does nothing without profiles. It
-   * returns false if a failed task holds the traffic up.
+   * Comes after a release of the car's map, and does nothing without profiles. It returns false if
+   * a failed task holds the traffic up.
    */
   public boolean settleSideRoads() {
-    if (rows().stream().noneMatch(ProfileRow::isFed) || carMap().isEmpty()) {
+    if (!hasSideRoads() || carMap().isEmpty()) {
       return true;
     }
     Space car = require(carSpace);
     return SideMover.settle(car, this::fedSpaces, part -> car.write(part));
   }
 
-  /** Comes after the last of a command's releases. */
-  public void forgetLostRoads() {
-    if (rows().stream().anyMatch(ProfileRow::isFed)) {
-      Space car = require(carSpace);
-      long startNanos = System.nanoTime();
-      // A loader that was paused must not reset roads which a later one has brought back.
-      BooleanSupplier isLate = () -> System.nanoTime() - startNanos > FORGETTING.toNanos();
-      List<SideRows> resets = SideMover.forgetting(car, this::fedSpaces);
-      if (!resets.isEmpty()) {
-        car.async().until(isLate).write(resets).join();
-        car.freshVersion();
-      }
+  /** Those that were carried over come before their profiles. */
+  private boolean hasSideRoads() {
+    List<ProfileRow> rows = rows();
+    return rows.stream().anyMatch(ProfileRow::isFed)
+        || (!rows.isEmpty() && require(carSpace).count(Match.of(SideMove.SideState.class)) > 0);
+  }
+
+  /**
+   * Comes before the first of a command's loads.
+   *
+   * @param spaces those whose maps it loads
+   */
+  public void beginRound(List<String> spaces) {
+    releases =
+        spaces.contains(carSpace)
+            || served().stream().anyMatch(it -> spaces.contains(spaceOf(it.name())));
+    settleSideRoads();
+    reviewer = newReviewer();
+    reviewer.ifPresent(it -> it.begin(releases));
+  }
+
+  /** Comes after the last. */
+  public void endRound() {
+    if (releases) {
+      settleSideRoads();
+      reviewer.ifPresent(SideReviewer::end);
     }
+  }
+
+  /** Empty if no profile shares the car's traffic. */
+  private Optional<SideReviewer> newReviewer() {
+    return rows().stream().noneMatch(ProfileRow::isFed) || carMap().isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SideReviewer(listing(), this::fedSpaces));
+  }
+
+  /** Lets the car's space hold side roads before it has a profile. */
+  public void expectProfiles() {
+    Space car = listing();
+    if (rows().isEmpty()) {
+      car.write(new Entry(Profile.CAR, "", true, 0).row(0));
+    }
+    car.write(SideMove.BEGINNING);
   }
 
   private List<Space> fedSpaces() {

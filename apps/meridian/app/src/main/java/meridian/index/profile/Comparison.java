@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ import meridian.rules.FeedCopy.Basis;
 import meridian.rules.FeedCopy.Copied;
 import meridian.rules.Incident;
 import meridian.rules.Names;
+import meridian.rules.RoadPlace;
 import meridian.rules.Shape;
 import meridian.rules.SideRoad;
 import meridian.rules.Stamp;
@@ -48,10 +50,19 @@ final class Comparison {
   /** The states of one of the car's cells, by the slots of this shape. */
   record CellStates(WeakReference<Shape> shape, int[] bySlot) {}
 
-  private record Ends(long from, long to) {}
+  /** What a copier knows that the profile has, as of its own last copy. */
+  record Memory(
+      LongObjectHashMap<@Nullable CellStates> cells,
+      LongObjectHashMap<@Nullable PlacedRoad> sideRoads) {
+    Memory() {
+      this(new LongObjectHashMap<>(), new LongObjectHashMap<>());
+    }
+  }
 
   /** A weight for a road of so many metres, {@code CLOSED} or {@code RESET}. */
-  private record Wanted(int state, double metres) {}
+  private record Wanted(int state, double metres, RoadPlace place) {
+    static final Wanted NOTHING = new Wanted(TrafficRow.RESET, 0, RoadPlace.UNKNOWN);
+  }
 
   private final MirrorView carsView;
   private final RoadIndex ownIndex;
@@ -80,36 +91,33 @@ final class Comparison {
     token = before.token();
   }
 
-  /**
-   * Returns the last token that it has sent.
-   *
-   * @param states those of any of the car's cells as the profile has them; it brings them up to
-   *     date
-   */
-  long run(LongObjectHashMap<@Nullable CellStates> states) {
+  /** Returns the last token that it has sent, and brings the memory up to date. */
+  long run(Memory memory) {
     boolean isAfresh = !before.isWhole() || !basis.equals(before.basis());
     findBlocked();
     car.forEachCell(cell -> {
       if (isAfresh || !car.tables().isUnchangedSince(before.through(), cell)) {
         Shape shape = car.tables().shape(cell);
         int[] now = EdgeState.bySlot(shape, car.tables().weights(cell));
-        CellStates known = states.put(cell, new CellStates(new WeakReference<>(shape), now));
+        CellStates known = memory.cells.put(cell, new CellStates(new WeakReference<>(shape), now));
         // An added edge makes a new shape, with other slots.
         int[] earlier = known != null && known.shape.refersTo(shape) ? known.bySlot : null;
         compareCell(shape, now, earlier, isAfresh);
         sendIfDue();
       }
     });
-    for (SideRoad road : carsView.at(SideRoad.class, SideRoad.KEY)) {
-      compare(road.from(), road.to());
+    for (PlacedRoad side : PlacedRoad.allIn(carsView)) {
+      if (!side.equals(memory.sideRoads.put(side.road().id(), side))) {
+        compare(side.road().from(), side.road().to());
+      }
     }
-    blocked.forEach(road -> compare(road.from, road.to));
+    blocked.forEach(road -> compare(road.from(), road.to()));
     if (isAfresh) {
       own.forEachCell(this::compareTouched);
     } else {
-      pairs(before.blocked())
+      Ends.in(before.blocked())
           .filter(road -> !blocked.contains(road))
-          .forEach(road -> compare(road.from, road.to));
+          .forEach(road -> compare(road.from(), road.to()));
     }
     send(true);
     return token;
@@ -117,15 +125,15 @@ final class Comparison {
 
   private void findBlocked() {
     for (Incident incident : carsView.at(Incident.class, Catalog.KEY)) {
-      pairs(incident.ends())
-          .filter(road -> !car.has(road.from, road.to) && own.has(road.from, road.to))
+      var places = new IncidentPlaces(carsView, incident);
+      Ends.in(incident.ends())
+          .filter(road -> !car.has(road.from(), road.to()))
+          .filter(road ->
+              own.placeOf(road.from(), road.to())
+                  .filter(it -> it.isSame(places.of(road)))
+                  .isPresent())
           .forEach(blocked::add);
     }
-  }
-
-  private static Stream<Ends> pairs(long[] ends) {
-    return Stream.iterate(0, i -> i < ends.length, i -> i + 2)
-        .map(i -> new Ends(ends[i], ends[i + 1]));
   }
 
   private void compareCell(Shape shape, int[] now, int @Nullable [] earlier, boolean isAfresh) {
@@ -137,8 +145,7 @@ final class Comparison {
       boolean mayDiffer =
           isAfresh ? now[slot] != TrafficRow.RESET : earlier == null || earlier[slot] != now[slot];
       if (mayDiffer && shape.edges().loaded()[slot] >= 0 && isRoad(tables, tail, head)) {
-        double metres = now[slot] < 0 ? 0 : car.rows().metres(Segment.single(tail, head));
-        compare(tables.id(tail), tables.id(head), new Wanted(now[slot], metres));
+        compare(tables.id(tail), tables.id(head), cars(now[slot], Segment.single(tail, head)));
       }
     });
   }
@@ -150,8 +157,9 @@ final class Comparison {
         long from = tables.id(edge.from());
         long to = tables.id(edge.to());
         // All others have been compared by now.
-        Wanted wanted = wanted(from, to);
-        if (wanted.state == TrafficRow.RESET) compare(from, to, wanted);
+        Wanted cars = cars(from, to);
+        Segment segment = Segment.single(edge.from(), edge.to());
+        if (wanted(from, to, segment, cars).state == TrafficRow.RESET) compare(from, to, cars);
       }
     }
     sendIfDue();
@@ -161,30 +169,47 @@ final class Comparison {
     return !Names.isSource(tail) && !Names.isSource(head) && tables.standsForSegment(tail, head);
   }
 
-  private Wanted wanted(long from, long to) {
+  /** Null if the car's map has no road with these ids. */
+  private @Nullable Wanted cars(long from, long to) {
     Segment segment = car.find(from, to);
-    if (segment != null) {
-      EdgeState edge = car.edge(segment);
-      return new Wanted(
-          edge.closed() ? TrafficRow.CLOSED : MapRoads.liveState(edge), car.rows().metres(segment));
+    if (segment == null) {
+      return null;
+    }
+    EdgeState edge = car.edge(segment);
+    return cars(edge.closed() ? TrafficRow.CLOSED : MapRoads.liveState(edge), segment);
+  }
+
+  private Wanted cars(int state, Segment segment) {
+    TrafficRows rows = car.rows();
+    return new Wanted(state, state < 0 ? 0 : rows.metres(segment), rows.place(segment));
+  }
+
+  /** For a segment of the profile's. The car's map may give its ids to another road. */
+  private Wanted wanted(long from, long to, Segment segment, @Nullable Wanted cars) {
+    RoadPlace place = caps.place(segment);
+    if (cars != null && cars.place.isSame(place)) {
+      return cars;
     }
     if (blocked.contains(new Ends(from, to))) {
-      return new Wanted(TrafficRow.CLOSED, 0);
+      return new Wanted(TrafficRow.CLOSED, 0, place);
     }
-    SideRoad road = carsView.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to));
-    return road == null ? new Wanted(TrafficRow.RESET, 0) : new Wanted(road.state(), road.metres());
+    return Optional.ofNullable(carsView.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to)))
+        .filter(road -> PlacedRoad.placeIn(carsView, road).place().isSame(place))
+        .map(road -> new Wanted(road.state(), road.metres(), place))
+        .orElse(Wanted.NOTHING);
   }
 
   private void compare(long from, long to) {
-    compare(from, to, wanted(from, to));
+    compare(from, to, cars(from, to));
     sendIfDue();
   }
 
-  private void compare(long from, long to, Wanted wanted) {
+  private void compare(long from, long to, @Nullable Wanted cars) {
     Segment segment = own.find(from, to);
     if (segment == null) {
       return;
     }
+    Wanted wanted = wanted(from, to, segment, cars);
     int state = caps.fitted(wanted.state, wanted.metres, segment);
     if (state != MapRoads.liveState(own.edge(segment))) {
       (state == TrafficRow.RESET ? resets : speeds).add(new Row(from, to, state, Stamp.NONE));
@@ -209,7 +234,7 @@ final class Comparison {
     boolean goesOn =
         basis.home().equals(before.basis().home()) && basis.map() == before.basis().map();
     long earlier = goesOn ? before.through() : -1;
-    long[] ends = blocked.stream().flatMapToLong(it -> LongStream.of(it.from, it.to)).toArray();
+    long[] ends = blocked.stream().flatMapToLong(it -> LongStream.of(it.from(), it.to())).toArray();
     long next = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     sender.accept(
         new FeedCopy(token, new Copied(next, basis, isLast ? run : earlier, run, ends), changes));

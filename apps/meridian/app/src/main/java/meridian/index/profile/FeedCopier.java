@@ -2,7 +2,6 @@ package meridian.index.profile;
 
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
-import com.carrotsearch.hppc.LongObjectHashMap;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,7 +13,6 @@ import meridian.rules.FeedCopy;
 import meridian.rules.FeedCopy.Basis;
 import meridian.rules.FeedCopy.Copied;
 import meridian.rules.ProfileRow;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a profile's traffic as the car's space has it. Any number of copiers may work at once, and
@@ -30,9 +28,8 @@ public final class FeedCopier {
   private final Mirror owns;
   private final Consumer<FeedCopy> sender;
 
-  /** By the car's cell, the state of each slot as of the copy with {@link #lastToken}. */
-  private final LongObjectHashMap<Comparison.@Nullable CellStates> lastStates =
-      new LongObjectHashMap<>();
+  /** As of the copy with {@link #lastToken}. */
+  private Comparison.Memory memory = new Comparison.Memory();
 
   private long lastToken = -1;
 
@@ -96,12 +93,12 @@ public final class FeedCopier {
     if (isFamiliar) {
       var _ = own.hold(car.hold(ended));
     } else {
-      lastStates.clear();
+      memory = new Comparison.Memory();
       var _ = own.keep(car.keep(ended));
     }
     lastToken = -1;
     try {
-      lastToken = new Comparison(car, own, before, basis, sender).run(lastStates);
+      lastToken = new Comparison(car, own, before, basis, sender).run(memory);
     } finally {
       ended.complete(true);
     }

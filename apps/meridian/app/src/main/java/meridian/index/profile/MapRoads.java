@@ -2,6 +2,7 @@ package meridian.index.profile;
 
 import blackboard.client.MirrorView;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import meridian.graph.TrafficRow;
 import meridian.index.MissingRowException;
@@ -13,7 +14,9 @@ import meridian.index.traffic.Segment;
 import meridian.index.traffic.TrafficRows;
 import meridian.rules.Catalog;
 import meridian.rules.EdgeState;
-import meridian.rules.SideRoad;
+import meridian.rules.LastPlaces.Spot;
+import meridian.rules.Names;
+import meridian.rules.RoadPlace;
 import org.jspecify.annotations.Nullable;
 
 /** One map's loaded roads at one run, by the ids of their ends. */
@@ -34,6 +37,10 @@ public record MapRoads(Nodes nodes) {
         : new MapRoads(new Nodes(served.tables(), RoadIndex.ofSpare(view, map).catalog()));
   }
 
+  public static MapRoads of(MirrorView view, Catalog map) {
+    return new MapRoads(new Nodes(new Tables.Mirrored(view), map));
+  }
+
   Tables tables() {
     return nodes.tables();
   }
@@ -46,12 +53,34 @@ public record MapRoads(Nodes nodes) {
     return find(from, to) != null;
   }
 
-  /** As {@link #has}, in a map from which an accepted loss may have taken the rows that tell. */
-  boolean has(SideRoad road, boolean ifLost) {
+  /** The same for a road at a place. An accepted loss may have taken the rows that tell. */
+  public boolean has(long from, long to, RoadPlace place, boolean ifLost) {
     try {
-      return has(road.from(), road.to());
+      return placeOf(from, to).filter(place::isSame).isPresent();
     } catch (MissingRowException _) {
       return ifLost;
+    }
+  }
+
+  /** Empty if it lacks the road. */
+  public Optional<RoadPlace> placeOf(long from, long to) {
+    return Optional.ofNullable(find(from, to)).map(rows()::place);
+  }
+
+  /** Empty if it lacks the vertex or its place. */
+  public Optional<Spot> spot(long id) {
+    try {
+      long vertex = nodes.find(id);
+      if (vertex < 0) {
+        return Optional.empty();
+      }
+      int index = Names.index(vertex);
+      return Optional.of(tables().places(Names.home(vertex)))
+          .filter(cell -> cell.longitudes().length > 0)
+          .map(cell -> new Spot(id, cell.longitudes()[index], cell.latitudes()[index]));
+    } catch (MissingRowException _) {
+      // A loss of data has taken its place.
+      return Optional.empty();
     }
   }
 

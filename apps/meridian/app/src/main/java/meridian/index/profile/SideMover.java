@@ -1,5 +1,6 @@
 package meridian.index.profile;
 
+import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
@@ -7,32 +8,39 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import meridian.graph.TrafficRow;
 import meridian.index.MissingRowException;
 import meridian.index.RoadIndex;
+import meridian.index.release.IncidentCarrier;
+import meridian.index.release.LeftTraffic;
 import meridian.index.traffic.EdgeCopies;
 import meridian.index.traffic.EdgeCopies.Row;
 import meridian.index.traffic.Segment;
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
+import meridian.rules.Incident;
+import meridian.rules.IncidentReport;
+import meridian.rules.LastPlaces;
 import meridian.rules.Names;
+import meridian.rules.PlacedMove;
 import meridian.rules.ProfileRow;
+import meridian.rules.RoadPlace;
 import meridian.rules.Shape;
 import meridian.rules.SideMove;
 import meridian.rules.SideMove.SideState;
+import meridian.rules.SideReview.Round;
 import meridian.rules.SideRoad;
-import meridian.rules.SideRows;
 import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +50,21 @@ import org.jspecify.annotations.Nullable;
  * them. So every mover reads the same, and any may begin, stop or pause.
  */
 public final class SideMover {
-  private static final List<Class<? extends Record>> TABLES =
-      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class)).toList();
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final long CACHE_BYTES = 64 << 20;
-  private static final int ROADS_IN_A_PART = 10_000;
+
   private static final int CELLS_AT_ONCE = 500;
 
-  private final Consumer<SideMove> sender;
+  private final Space car;
+  private final Mirror cars;
+  private final Supplier<List<Space>> profiles;
+  private final Consumer<Record> sender;
 
-  private SideMover(Consumer<SideMove> sender) {
+  private SideMover(
+      Space car, Mirror cars, Supplier<List<Space>> profiles, Consumer<Record> sender) {
+    this.car = car;
+    this.cars = cars;
+    this.profiles = profiles;
     this.sender = sender;
   }
 
@@ -73,10 +86,9 @@ public final class SideMover {
    *
    * @param profiles the spaces of those that share the car's traffic
    */
-  public static boolean settle(
-      Space car, Supplier<List<Space>> profiles, Consumer<SideMove> sender) {
-    try (Mirror cars = car.mirror(CACHE_BYTES, TABLES)) {
-      var mover = new SideMover(sender);
+  public static boolean settle(Space car, Supplier<List<Space>> profiles, Consumer<Record> sender) {
+    try (Mirror cars = car.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
+      var mover = new SideMover(car, cars, profiles, sender);
       List<?> before = List.of();
       while (true) {
         MirrorView view = cars.fresh(PATIENCE).join();
@@ -89,21 +101,21 @@ public final class SideMover {
           return false;
         }
         before = now;
-        mover.step(view, state, profiles);
+        mover.step(view, state);
       }
     }
   }
 
-  private void step(MirrorView view, @Nullable SideState state, Supplier<List<Space>> profiles) {
+  private void step(MirrorView view, @Nullable SideState state) {
     var ended = new CompletableFuture<Boolean>();
     var _ = view.keep(ended);
     try {
       if (state == null) {
         sender.accept(SideMove.BEGINNING);
       } else if (hasGiven(view)) {
-        take(view, state.taken(), profiles);
+        take(view, state.taken(), PlacedRoad.areKeptIn(car));
       } else {
-        give(view);
+        give(view, state.given(), PlacedRoad.areKeptIn(car));
       }
     } finally {
       ended.complete(true);
@@ -117,22 +129,65 @@ public final class SideMover {
         : car.get(SideState.class, SideRoad.KEY);
   }
 
-  private void give(MirrorView view) {
+  private void give(MirrorView view, long oldMap, boolean keepsPlaces) {
     MapRoads served = MapRoads.served(view);
-    List<SideRoad> leaving = new ArrayList<>();
-    for (SideRoad road : view.at(SideRoad.class, SideRoad.KEY)) {
-      // All roads are compared after a release, so those that were reset need no longer be listed.
-      if (served.has(road, false) || road.isUntouched()) leaving.add(road);
+    List<PlacedRoad> all = PlacedRoad.allIn(view);
+    // All roads are compared after a release, so those that were reset need no longer be listed.
+    List<PlacedRoad> leaving =
+        all.stream().filter(it -> it.road().isUntouched() || has(served, it, false)).toList();
+    // The profiles' maps are released after the car's, so they still say where such a road is.
+    var maps =
+        ProfileMaps.of(
+            profiles,
+            leaving.stream()
+                .filter(it -> !it.road().isUntouched() && it.place().equals(RoadPlace.UNKNOWN))
+                .map(PlacedRoad::ends)
+                .toList());
+    Predicate<PlacedRoad> isGained =
+        it ->
+            !it.road().isUntouched()
+                && has(
+                    served,
+                    new PlacedRoad(it.road(), maps.find(it.ends(), it.place()).orElse(it.place())),
+                    false);
+    long map = served.catalog().map();
+    if (keepsPlaces) {
+      var nothing = new SideMove(map, true, List.of(), List.of(), false);
+      lateBlocks(view, oldMap)
+          .forEach(it -> sender.accept(new PlacedMove(nothing, List.of(), List.of(it))));
     }
-    send(served.catalog().map(), true, leaving, some -> changes(some, view));
+    send(
+        map,
+        true,
+        keepsPlaces,
+        leaving,
+        some -> changes(some.stream().filter(isGained).map(PlacedRoad::road).toList(), view));
+  }
+
+  private static boolean has(MapRoads map, PlacedRoad it, boolean ifLost) {
+    return map.has(it.road().from(), it.road().to(), it.place(), ifLost);
+  }
+
+  /** Only an incident with {@link LastPlaces} can name a vertex that the old map lacked. */
+  private List<IncidentReport.Restated> lateBlocks(MirrorView view, long oldMap) {
+    Catalog old = view.get(Catalog.class, Catalog.spareKey(oldMap));
+    Iterable<Incident> all = view.at(Incident.class, Catalog.KEY);
+    List<Incident> listed = StreamSupport.stream(all.spliterator(), false).toList();
+    view.prefetch(LastPlaces.class, listed.stream().mapToLong(Incident::id).toArray());
+    return old == null
+        ? List.of()
+        : IncidentCarrier.lateBlocks(
+            listed.stream().filter(it -> view.get(LastPlaces.class, it.id()) != null),
+            cars,
+            old,
+            RoadIndex.of(view).catalog());
   }
 
   private static List<Change> changes(List<SideRoad> roads, MirrorView view) {
     MapRoads served = MapRoads.served(view);
     var copies = new EdgeCopies(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (SideRoad road : roads) {
-      Segment segment = road.isUntouched() ? null : served.find(road.from(), road.to());
-      if (segment == null) continue;
+      Segment segment = Objects.requireNonNull(served.find(road.from(), road.to()));
       int weight =
           road.live() >= 0
               ? served.rows().fitted(road.live(), road.metres(), segment)
@@ -148,62 +203,32 @@ public final class SideMover {
     return copies.changesFor(RoadIndex.of(view)).stream().map(Change.class::cast).toList();
   }
 
-  /** What no profile has is only a leftover of the release. */
-  private void take(MirrorView view, long oldMap, Supplier<List<Space>> profiles) {
+  /** What no profile has is only a leftover, unless a map that has it may yet come. */
+  private void take(MirrorView view, long oldMap, boolean keepsPlaces) {
     MapRoads served = MapRoads.served(view);
-    List<SideRoad> kept = within(profiles, lost(view, oldMap, served));
-    send(served.catalog().map(), false, kept, _ -> List.of());
-  }
-
-  /**
-   * The tuples that reset the side roads which no profile has any more. Their traffic would
-   * otherwise come back with a later map, and no row could lift it until then.
-   */
-  public static List<SideRows> forgetting(Space car, Supplier<List<Space>> profiles) {
-    try (Mirror cars = car.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      MirrorView view = cars.fresh(PATIENCE).join();
-      if (!hasTaken(view)) {
-        return List.of();
-      }
-      long map = RoadIndex.of(view).catalog().map();
-      Set<SideRoad> gone = new LinkedHashSet<>();
-      view.at(SideRoad.class, SideRoad.KEY).forEach(gone::add);
-      gone.removeIf(SideRoad::isUntouched);
-      within(profiles, List.copyOf(gone)).forEach(gone::remove);
-      return gone.stream()
-          .map(it -> new SideRows.SideRow(it.from(), it.to(), TrafficRow.RESET, Stamp.NONE, 0))
-          .gather(Gatherers.windowFixed(ROADS_IN_A_PART))
-          .map(rows -> new SideRows(map, false, rows, List.of()))
-          .toList();
-    }
-  }
-
-  /** Those of the roads that some profile has. */
-  private static List<SideRoad> within(Supplier<List<Space>> profiles, List<SideRoad> roads) {
-    Set<SideRoad> had = new LinkedHashSet<>();
-    for (Space profile : roads.isEmpty() ? List.<Space>of() : profiles.get()) {
-      try (Mirror mirror = profile.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-        had.addAll(
-            mirror.fresh(PATIENCE).thenCompose(it -> it.compute(own -> within(own, roads))).join());
+    // Without its place, a side road would pass for the one that now has its ids.
+    List<PlacedRoad> lost =
+        lost(
+            view,
+            oldMap,
+            it ->
+                !has(
+                    served, keepsPlaces ? it : new PlacedRoad(it.road(), RoadPlace.UNKNOWN), true));
+    if (!keepsPlaces || car.read(Match.of(Round.class).at(SideRoad.KEY)).isEmpty()) {
+      var maps = ProfileMaps.of(profiles, lost.stream().map(PlacedRoad::ends).toList());
+      if (!maps.lacksAnyListedIn(view)) {
+        lost = lost.stream().filter(it -> maps.find(it.ends(), it.place()).isPresent()).toList();
       }
     }
-    return List.copyOf(had);
+    send(served.catalog().map(), false, keepsPlaces, lost, _ -> List.of());
   }
 
-  private static List<SideRoad> within(MirrorView own, List<SideRoad> roads) {
-    if (own.get(Catalog.class, Catalog.KEY) == null) {
-      return roads;
-    }
-    MapRoads map = MapRoads.served(own);
-    return roads.stream().filter(it -> map.has(it, true)).toList();
-  }
-
-  private static List<SideRoad> lost(MirrorView view, long oldMap, MapRoads served) {
+  private static List<PlacedRoad> lost(MirrorView view, long oldMap, Predicate<PlacedRoad> isLost) {
     if (view.get(Catalog.class, Catalog.spareKey(oldMap)) == null) {
       return List.of();
     }
     MapRoads old = MapRoads.of(view, oldMap);
-    List<SideRoad> lost = new ArrayList<>();
+    List<PlacedRoad> lost = new ArrayList<>();
     List<Long> level = List.of(old.catalog().root());
     while (!level.isEmpty()) {
       List<Long> below = new ArrayList<>();
@@ -216,7 +241,7 @@ public final class SideMover {
             Shape shape = old.tables().shape(cell);
             Arrays.stream(shape.children().cells()).forEach(below::add);
             roads(EdgeCopies.of(old.tables(), new long[] {cell}), old).stream()
-                .filter(it -> !served.has(it, true))
+                .filter(isLost)
                 .forEach(lost::add);
           } catch (MissingRowException _) {
             // A loss of data has taken the cell, and its traffic with it.
@@ -229,7 +254,7 @@ public final class SideMover {
   }
 
   /** An edge that traffic has added was the car's alone. */
-  private static List<SideRoad> roads(EdgeCopies edges, MapRoads map) {
+  private static List<PlacedRoad> roads(EdgeCopies edges, MapRoads map) {
     Map<Long, SideRoad> roads = new LinkedHashMap<>();
     for (Row row : edges.weights()) {
       Segment segment = map.find(row.from(), row.to());
@@ -245,7 +270,9 @@ public final class SideMover {
     for (Row row : edges.closures()) {
       roads.computeIfPresent(id(row), (_, it) -> it.withWeight(TrafficRow.CLOSED, 0));
     }
-    return List.copyOf(roads.values());
+    return roads.values().stream()
+        .map(it -> new PlacedRoad(it, map.placeOf(it.from(), it.to()).orElseThrow()))
+        .toList();
   }
 
   private static long id(Row row) {
@@ -255,13 +282,22 @@ public final class SideMover {
   private void send(
       long map,
       boolean gives,
-      List<SideRoad> roads,
-      Function<List<SideRoad>, List<Change>> changes) {
+      boolean keepsPlaces,
+      List<PlacedRoad> roads,
+      Function<List<PlacedRoad>, List<Change>> changes) {
     int first = 0;
     do {
-      int end = Math.min(roads.size(), first + ROADS_IN_A_PART);
-      List<SideRoad> some = List.copyOf(roads.subList(first, end));
-      sender.accept(new SideMove(map, gives, some, changes.apply(some), end == roads.size()));
+      int end = Math.min(roads.size(), first + PlacedRoad.IN_A_PART);
+      List<PlacedRoad> some = roads.subList(first, end);
+      var part =
+          new SideMove(
+              map,
+              gives,
+              some.stream().map(PlacedRoad::road).toList(),
+              changes.apply(some),
+              end == roads.size());
+      sender.accept(
+          keepsPlaces ? new PlacedMove(part, PlacedRoad.placesOf(some), List.of()) : part);
       first = end;
     } while (first < roads.size());
   }

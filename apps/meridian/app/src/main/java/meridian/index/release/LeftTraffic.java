@@ -21,7 +21,6 @@ import meridian.rules.EdgeState;
 import meridian.rules.Edit;
 import meridian.rules.Geography;
 import meridian.rules.Incident;
-import meridian.rules.LastPlaces;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
@@ -30,12 +29,10 @@ import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, from one run, the rows that would give a retired map's uncarried traffic again. */
-final class LeftTraffic {
+public final class LeftTraffic {
   /** The tables that the view's mirror must follow. */
-  static final List<Class<? extends Record>> TABLES =
-      Stream.concat(
-              RoadIndex.TABLES.stream(),
-              Stream.of(Annotations.class, LastPlaces.class, Geography.class))
+  public static final List<Class<? extends Record>> TABLES =
+      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, Geography.class))
           .toList();
 
   private final MirrorView view;

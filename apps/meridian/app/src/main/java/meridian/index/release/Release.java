@@ -217,7 +217,7 @@ public final class Release {
         settings.deployRules();
       }
       shutOutEarlierLoaders();
-      Settlement.makeUp(space, mirror, leftovers, progress);
+      Settlement.makeUp(cluster, space, mirror, leftovers, progress);
       // What a failed task holds can be carried over only if it is applied first.
       space.retryAll();
       permit.save(List.of(start));
@@ -258,7 +258,7 @@ public final class Release {
     } finally {
       beats.shutdownNow();
     }
-    var settlement = new Settlement(space, mirror, old, leftovers, progress);
+    var settlement = new Settlement(cluster, space, mirror, old, leftovers, progress);
     try {
       // An old cell that had failed, or was lost, may have passed on a block but not its end.
       if (lacksIncidents) {

@@ -9,16 +9,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import meridian.graph.Earth;
 import meridian.index.MissingRowException;
 import meridian.index.Nodes;
 import meridian.index.Tables;
 import meridian.index.load.Upload;
+import meridian.index.profile.IncidentPlaces;
+import meridian.index.profile.MapRoads;
 import meridian.rules.Catalog;
 import meridian.rules.Geography;
 import meridian.rules.Incident;
@@ -27,6 +27,7 @@ import meridian.rules.LastPlaces.Spot;
 import meridian.rules.Names;
 import meridian.rules.NextBlocks;
 import meridian.rules.Places;
+import meridian.rules.RoadPlace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,9 +143,25 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
 
   private Map<Long, Spot> spotsBefore(Incident incident) {
     Map<Long, Spot> spots = spots(incident, old);
-    read(view -> Optional.ofNullable(view.get(LastPlaces.class, incident.id())))
-        .ifPresent(kept -> kept.spots().forEach(it -> spots.putIfAbsent(it.id(), it)));
+    Map<Long, Spot> noted = read(view -> IncidentPlaces.noted(view, incident));
+    noted.forEach(spots::putIfAbsent);
+    if (noted.values().stream().anyMatch(it -> areApart(it, spots.get(it.id())))) {
+      // A profile with another numbering had the edge, so the old map's ids say nothing of it.
+      for (long[] edge : IncidentBlocks.inParts(incident.ends(), 1)) {
+        if (!read(view -> MapRoads.of(view, old).has(edge[0], edge[1], RoadPlace.UNKNOWN, true))) {
+          LongStream.of(edge)
+              .boxed()
+              .filter(noted::containsKey)
+              .forEach(id -> spots.put(id, noted.get(id)));
+        }
+      }
+    }
     return spots;
+  }
+
+  /** Whether the next map has a vertex of an incident's that the old one lacks. */
+  boolean gainsVertexOf(Incident incident) {
+    return !spots(incident, old).keySet().containsAll(spots(incident, next).keySet());
   }
 
   private Map<Long, Spot> spots(Incident incident, Catalog map) {
@@ -152,35 +169,18 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
     for (long[] some : IncidentBlocks.inParts(incident.ends(), IncidentBlocks.EDGES_AT_ONCE)) {
       read(
               view -> {
-                var nodes = new Nodes(new Tables.Mirrored(view), map);
-                return LongStream.of(some).boxed().flatMap(id -> spot(id, nodes).stream()).toList();
+                MapRoads roads = MapRoads.of(view, map);
+                return LongStream.of(some).boxed().flatMap(id -> roads.spot(id).stream()).toList();
               })
           .forEach(it -> spots.put(it.id(), it));
     }
     return spots;
   }
 
-  private static Optional<Spot> spot(long id, Nodes nodes) {
-    try {
-      long vertex = nodes.find(id);
-      if (vertex < 0) {
-        return Optional.empty();
-      }
-      int index = Names.index(vertex);
-      return Optional.of(nodes.tables().places(Names.home(vertex)))
-          .filter(cell -> cell.longitudes().length > 0)
-          .map(cell -> new Spot(id, cell.longitudes()[index], cell.latitudes()[index]));
-    } catch (MissingRowException _) {
-      // A loss of data has taken its place.
-      return Optional.empty();
-    }
-  }
-
   private static boolean areApart(@Nullable Spot one, @Nullable Spot other) {
     return one != null
         && other != null
-        && Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude())
-            > VertexMatching.FARTHEST_MOVE_METRES;
+        && RoadPlace.areApart(one.longitude(), one.latitude(), other.longitude(), other.latitude());
   }
 
   private <T> T read(Function<MirrorView, T> reader) {

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -17,6 +18,9 @@ import java.util.stream.LongStream;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
+import meridian.index.load.ProfileList;
+import meridian.index.load.Upload;
+import meridian.index.profile.SideMover;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
@@ -43,6 +47,7 @@ final class Settlement {
   static final int MOST_PARKED = 10_000;
   private static final int CELLS_AT_ONCE = 200;
 
+  private final ProfileList profiles;
   private final Space space;
   private final Mirror mirror;
   private final Catalog old;
@@ -50,7 +55,13 @@ final class Settlement {
   private final Consumer<String> progress;
 
   Settlement(
-      Space space, Mirror mirror, Catalog old, Leftovers leftovers, Consumer<String> progress) {
+      Blackboard cluster,
+      Space space,
+      Mirror mirror,
+      Catalog old,
+      Leftovers leftovers,
+      Consumer<String> progress) {
+    profiles = new ProfileList(cluster, space.spec().name(), progress);
     this.space = space;
     this.mirror = mirror;
     this.old = old;
@@ -59,7 +70,12 @@ final class Settlement {
   }
 
   /** Settles every switch whose own loader has not. */
-  static void makeUp(Space space, Mirror mirror, Leftovers leftovers, Consumer<String> progress) {
+  static void makeUp(
+      Blackboard cluster,
+      Space space,
+      Mirror mirror,
+      Leftovers leftovers,
+      Consumer<String> progress) {
     for (Unreported owed : space.readAll(Match.of(Unreported.class))) {
       progress.accept("finishing a release that stopped after its switch");
       Catalog old =
@@ -69,7 +85,7 @@ final class Settlement {
         space.remove(Match.of(Unreported.class).at(Catalog.KEY), owed.map());
         continue;
       }
-      var settlement = new Settlement(space, mirror, old, leftovers, progress);
+      var settlement = new Settlement(cluster, space, mirror, old, leftovers, progress);
       settlement.reportOrigins();
       settlement.run();
     }
@@ -81,8 +97,12 @@ final class Settlement {
     Optional<Renumbering> renumbering = renumbering(Release.state(mirror).served());
     renumbering.ifPresent(it -> it.reportDoubtful(space, leftovers));
     leftovers.save();
+    renumbering.ifPresent(this::blockGainedRoads);
     renumbering.ifPresent(it -> it.narrowIncidents(space));
     discardFailures();
+    // The old map is deleted once this is settled, and with it the traffic of the roads it alone
+    // had.
+    profiles.settleSideRoads();
     forget(Stranding.Unsettled.class, Stranding.KEY, Stranding.Unsettled::map);
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
     forget(LacksTurnarounds.class, Catalog.KEY, LacksTurnarounds::map);
@@ -90,6 +110,17 @@ final class Settlement {
     space.remove(Match.of(Unreported.class).at(Catalog.KEY), old.map());
     // Until that row has gone, another loader may have to settle this switch again.
     forget(Geography.class, Catalog.KEY, Geography::map);
+  }
+
+  /** The move of side roads does so too, but not under the rules of 0.7.0. */
+  private void blockGainedRoads(Renumbering to) {
+    if (read(view -> SideMover.stateIn(view) != null)) {
+      new Upload(space.async()::write, 1)
+          .all(
+              IncidentCarrier.lateBlocks(
+                  space.scan(Match.of(Incident.class)), mirror, old, to.next())
+                  .stream());
+    }
   }
 
   /** Removes the rows of this map and of earlier ones, from a table that has one for each. */

@@ -17,6 +17,7 @@ import meridian.graph.Pace;
 import meridian.index.build.Register;
 import meridian.rules.Names;
 import meridian.rules.Places;
+import meridian.rules.RoadPlace;
 import meridian.rules.Successors;
 
 /**
@@ -25,9 +26,6 @@ import meridian.rules.Successors;
  * other road's traffic.
  */
 final class VertexMatching {
-  /** Surveys move a node by metres; an id that turns up much further off names something else. */
-  static final double FARTHEST_MOVE_METRES = 500;
-
   private final GraphParts graph;
   private final boolean hasSamePlaces;
 
@@ -145,12 +143,11 @@ final class VertexMatching {
 
   private boolean hasMoved(int vertex, Places places, int index) {
     return areLocated(places)
-        && Earth.metres(
-                longitudes.intAt(vertex),
-                latitudes.intAt(vertex),
-                places.longitudes()[index],
-                places.latitudes()[index])
-            > FARTHEST_MOVE_METRES;
+        && RoadPlace.areApart(
+            longitudes.intAt(vertex),
+            latitudes.intAt(vertex),
+            places.longitudes()[index],
+            places.latitudes()[index]);
   }
 
   private void noteFarEnd(int tail, int head) {

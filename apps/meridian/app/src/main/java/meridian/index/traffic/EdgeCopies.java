@@ -57,6 +57,14 @@ public record EdgeCopies(List<Row> weights, List<Row> stops, List<Row> closures)
     }
   }
 
+  /** What resets these edges. */
+  public EdgeCopies undone() {
+    return new EdgeCopies(
+        weights.stream().map(it -> new Row(it.from, it.to, TrafficRow.RESET, Stamp.NONE)).toList(),
+        List.of(),
+        List.of());
+  }
+
   /** They must be applied in this order. */
   public List<Record> changesFor(RoadIndex index) {
     return Stream.of(

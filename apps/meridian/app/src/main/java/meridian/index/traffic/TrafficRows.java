@@ -32,14 +32,16 @@ import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.Names;
 import meridian.rules.Places;
+import meridian.rules.RoadPlace;
 import meridian.rules.Shape;
 import meridian.rules.Stamp;
+import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a request's rows against one map, which may be retired, and turns them into tuples. */
 public final class TrafficRows {
   /** What a row, which counts from 0, says of one of the map's own segments. */
-  public record Taken(int row, EdgeCopies.Row road, double metres) {}
+  public record Taken(int row, EdgeCopies.Row road, double metres, RoadPlace place) {}
 
   private record Ends(long from, long to) {}
 
@@ -83,7 +85,9 @@ public final class TrafficRows {
 
   private void tell(int row, long from, long to, int weight, Stamp stamp, Segment segment) {
     if (listener != null) {
-      listener.accept(new Taken(row, new EdgeCopies.Row(from, to, weight, stamp), metres(segment)));
+      listener.accept(
+          new Taken(
+              row, new EdgeCopies.Row(from, to, weight, stamp), metres(segment), place(segment)));
     }
   }
 
@@ -504,12 +508,27 @@ public final class TrafficRows {
     }
   }
 
+  /** Whether traffic has added a segment that the map lacks. */
+  public boolean isAdded(Segment segment) {
+    long tail = segment.tails()[0];
+    long head = segment.heads()[0];
+    Weights weights = tables.weights(segment.cell());
+    int slot = tables.shape(segment.cell()).slot(tail, head);
+    return (slot >= 0 && weights.edges()[slot] >= 0)
+        || weights.allClosures().stream().anyMatch(it -> it.from() == tail && it.to() == head);
+  }
+
   public double metres(Segment segment) {
+    RoadPlace at = place(segment);
+    return Earth.metres(at.fromLongitude(), at.fromLatitude(), at.toLongitude(), at.toLatitude());
+  }
+
+  public RoadPlace place(Segment segment) {
     long tail = segment.tails()[0];
     long head = segment.heads()[0];
     Places from = tables.places(Names.home(tail));
     Places to = Names.home(head) == Names.home(tail) ? from : tables.places(Names.home(head));
-    return Earth.metres(
+    return new RoadPlace(
         from.longitudes()[Names.index(tail)],
         from.latitudes()[Names.index(tail)],
         to.longitudes()[Names.index(head)],

@@ -1,0 +1,180 @@
+package meridian.index.profile;
+
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import meridian.index.RoadIndex;
+import meridian.rules.Catalog;
+import meridian.rules.Incident;
+import meridian.rules.LastPlaces;
+import meridian.rules.LastPlaces.Spot;
+import meridian.rules.RoadPlace;
+import meridian.rules.SidePlace;
+import meridian.rules.SideReview;
+import meridian.rules.SideReview.Round;
+import meridian.rules.SideRoad;
+
+/**
+ * Holds the roads that the car's map lacks to the profiles' maps, before and after the releases of
+ * one command. It notes where they lie, and forgets the traffic of those that no map has
+ * (journal/traffic-belongs-to-roads.md).
+ */
+public final class SideReviewer {
+  private static final long CACHE_BYTES = 64 << 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration UNFENCED_PATIENCE = Duration.ofSeconds(30);
+
+  private final Space car;
+  private final Supplier<List<Space>> profiles;
+  private final Round own;
+
+  /** The roads that no map had before this command, while some profile had no space. */
+  private final Set<Ends> spared = new HashSet<>();
+
+  /**
+   * @param profiles the spaces of those that share the car's traffic
+   */
+  public SideReviewer(Space car, Supplier<List<Space>> profiles) {
+    this.car = car;
+    this.profiles = profiles;
+    own = new Round(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+  }
+
+  /**
+   * Forgets what an earlier command has left, before a map can bring its roads back.
+   *
+   * @param releases whether this command replaces any map
+   */
+  public void begin(boolean releases) {
+    boolean isOwed = round().isPresent();
+    if (!releases && !isOwed) {
+      return;
+    }
+    if (PlacedRoad.areKeptIn(car)) {
+      car.write(own);
+    }
+    review(true, isOwed, !releases);
+  }
+
+  /** A later command's round is left to it. */
+  public void end() {
+    if (PlacedRoad.areKeptIn(car) && round().isEmpty()) {
+      car.write(own);
+    }
+    review(false, true, true);
+  }
+
+  private Optional<Round> round() {
+    return PlacedRoad.areKeptIn(car)
+        ? car.read(Match.of(Round.class).at(SideRoad.KEY))
+        : Optional.empty();
+  }
+
+  private void review(boolean isFirst, boolean forgets, boolean endsRound) {
+    long startNanos = System.nanoTime();
+    try (Mirror cars = car.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+      MirrorView view = cars.fresh(PATIENCE).join();
+      var ended = new CompletableFuture<Boolean>();
+      var _ = view.keep(ended);
+      try {
+        if (!SideMover.hasTaken(view)) {
+          return;
+        }
+        noteIncidents(view);
+        List<PlacedRoad> roads =
+            PlacedRoad.allIn(view).stream().filter(it -> !it.road().isUntouched()).toList();
+        var maps = ProfileMaps.of(profiles, roads.stream().map(PlacedRoad::ends).toList());
+        Predicate<PlacedRoad> isInNoMap = it -> maps.find(it.ends(), it.place()).isEmpty();
+        if (isFirst && maps.lacksAnyListedIn(view)) {
+          roads.stream().filter(isInNoMap).map(PlacedRoad::ends).forEach(spared::add);
+        }
+        Predicate<PlacedRoad> isGone = isInNoMap.and(it -> forgets && !spared.contains(it.ends()));
+        if (PlacedRoad.areKeptIn(car)) {
+          send(view, roads, maps, isGone, endsRound);
+        } else {
+          forgetUnfenced(view, roads.stream().filter(isGone).toList(), startNanos);
+        }
+      } finally {
+        ended.complete(true);
+      }
+    }
+    car.freshVersion();
+  }
+
+  private void send(
+      MirrorView view,
+      List<PlacedRoad> roads,
+      ProfileMaps maps,
+      Predicate<PlacedRoad> isGone,
+      boolean endsRound) {
+    long map = RoadIndex.of(view).catalog().map();
+    for (List<PlacedRoad> some :
+        roads.stream().gather(Gatherers.windowFixed(PlacedRoad.IN_A_PART)).toList()) {
+      List<SidePlace> found = new ArrayList<>();
+      List<SidePlace> gone = new ArrayList<>();
+      for (PlacedRoad side : some) {
+        SidePlace seen = PlacedRoad.placeIn(view, side.road());
+        Optional<RoadPlace> now = maps.find(side.ends(), side.place());
+        if (isGone.test(side)) gone.add(seen);
+        now.filter(it -> !it.equals(side.place()))
+            .ifPresent(it -> found.add(new SidePlace(seen.id(), it, seen.run())));
+      }
+      car.write(new SideReview(map, own, found, gone, false));
+    }
+    if (endsRound) car.write(new SideReview(map, own, List.of(), List.of(), true));
+  }
+
+  /** The rules of 0.7.0 would let a loader that was paused reset roads which have come back. */
+  private void forgetUnfenced(MirrorView view, List<PlacedRoad> roads, long startNanos) {
+    List<PlacedRoad> gone = roads.stream().map(PlacedRoad::reset).toList();
+    if (!gone.isEmpty()) {
+      car.async()
+          .until(() -> System.nanoTime() - startNanos > UNFENCED_PATIENCE.toNanos())
+          .write(PlacedRoad.restating(car, RoadIndex.of(view).catalog().map(), gone))
+          .join();
+    }
+  }
+
+  /** Services of 0.7.0 noted no places, and a road may have moved a little with each release. */
+  private void noteIncidents(MirrorView view) {
+    Map<Incident, List<Ends>> aside = new LinkedHashMap<>();
+    MapRoads served = MapRoads.served(view);
+    for (Incident incident : view.at(Incident.class, Catalog.KEY)) {
+      List<Ends> lacking =
+          Ends.in(incident.ends())
+              .filter(it -> !served.has(it.from(), it.to(), RoadPlace.UNKNOWN, true))
+              .toList();
+      if (!lacking.isEmpty()) aside.put(incident, lacking);
+    }
+    var maps =
+        ProfileMaps.of(
+            profiles, aside.values().stream().flatMap(List::stream).collect(Collectors.toSet()));
+    aside.forEach((incident, roads) -> {
+      var places = new IncidentPlaces(view, incident);
+      Map<Long, Spot> spots = IncidentPlaces.noted(view, incident);
+      for (Ends road : roads) {
+        maps.find(road, places.of(road)).stream()
+            .flatMap(place -> IncidentPlaces.spots(road, place))
+            .forEach(it -> spots.put(it.id(), it));
+      }
+      if (!spots.equals(IncidentPlaces.noted(view, incident))) {
+        car.write(new LastPlaces(incident.id(), List.copyOf(spots.values())));
+      }
+    });
+  }
+}

@@ -1,0 +1,303 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.command.CarryOverCommand;
+import meridian.command.LoadCommand;
+import meridian.index.MeridianSpace;
+import meridian.index.load.Loader;
+import meridian.index.load.ProfileList;
+import meridian.osm.ProfileFile;
+import meridian.rules.SidePlace;
+import meridian.rules.SideReview;
+import meridian.rules.SideRoad;
+import meridian.service.Ladder.Users;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Holds a car and a truck to the {@link RoadModel}, from the spaces that 0.7.0 left, through
+ * releases that renumber nodes or lose their loader, added edges and moves to another space.
+ */
+@Timeout(300)
+class RoadsByPlaceTest {
+  private static final int STEPS = Integer.getInteger("steps", 7);
+  private static final int STEPS_ON_OLD_RULES = 2;
+
+  @TempDir Path folder;
+  private final RoadModel model = new RoadModel();
+  private final List<Runnable> repeats = new ArrayList<>();
+  private Random random = new Random(0);
+  private FeedRig rig;
+  private Service service;
+  private String space = FeedRig.SPACE;
+  private boolean isFinalized;
+
+  @BeforeEach
+  void restore() throws Exception {
+    rig = FamilyFixture.restored(folder);
+    service = rig.serve(_ -> {});
+    model.row(2, "closed", false);
+    model.row(3, "200000", false);
+    model.incidents.put("works", model.truck.named(5));
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  static IntStream seeds() {
+    int first = Integer.getInteger("seed", 0);
+    return IntStream.range(first, first + Integer.getInteger("seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void confirmedTrafficStaysWithItsRoad(int seed) throws Exception {
+    random = new Random(seed);
+    for (int step = 0; step < STEPS; step++) {
+      if (step == STEPS_ON_OLD_RULES) finalizeUpgrade();
+      act(12);
+      boolean renumbers = isFinalized && random.nextInt(3) == 0;
+      Ladder next = Ladder.of(renumbers ? random.nextInt(3) : model.truck.shift(), random);
+      if (step % 6 == 5) {
+        carryOver(step);
+      } else if (isFinalized && random.nextInt(4) == 0) {
+        release(null, next);
+      } else {
+        release(next, next);
+      }
+      check("after step " + step);
+    }
+  }
+
+  @Test
+  void theCommandMovesNoClosureWithItsIdsEvenBeforeFinalize() {
+    var renumbered = new Ladder(1, Collections.nCopies(Ladder.RUNGS, Users.ALL));
+    load(renumbered, "--replace");
+    assertThat(listed("car")).isEmpty();
+    assertThat(listed("truck")).isEmpty();
+  }
+
+  @Test
+  void norToAnotherRoadOfTheTrucks() {
+    finalizeUpgrade();
+    load(
+        new Ladder(1, Collections.nCopies(Ladder.RUNGS, Users.TRUCKS)),
+        "--replace",
+        "--profile=truck");
+    assertThat(listed("truck")).isEmpty();
+  }
+
+  @Test
+  void aLateReviewSparesWhatWasConfirmedSince() {
+    finalizeUpgrade();
+    Space car = rig.space();
+    var round = new SideReview.Round(7);
+    car.write(round);
+    List<SidePlace> seen =
+        car.readAll(Match.of(SideRoad.class)).stream()
+            .map(it -> SidePlace.unknown(it.id()))
+            .toList();
+    rig.ok("POST /v1/traffic", Ladder.ends(2) + ",closed");
+
+    car.write(new SideReview(0, new SideReview.Round(6), List.of(), seen, false));
+    check("after a rival's review");
+    car.write(new SideReview(0, round, List.of(), seen, true));
+    model.row(3, "reset", false);
+    check("after its own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProfileThatIsRestoredAfterAReleaseFindsItsTraffic(boolean hasNewRules) throws Exception {
+    if (hasNewRules) finalizeUpgrade();
+    row(1, "closed", false);
+    service.close();
+    rig.node.client().drop(space + "-truck");
+    var users = new ArrayList<>(model.car.users());
+    users.set(1, Users.TRUCKS);
+    var next = new Ladder(0, users);
+    rig.releaseAndDieAtTheSwitch(next.text().read(folder));
+    model.switchCar(next);
+    load(next, "--replace");
+
+    FamilyFixture.restore(rig, "truck");
+    service = rig.serve(_ -> {});
+    check("after its restore");
+  }
+
+  @Test
+  void aSpeedThatMissesTheCarsAddedEdgeSaysSo() {
+    rig.ok("POST /v1/traffic?add=true", Ladder.ends(4) + ",200000");
+    assertThat(rig.ok("POST /v1/speeds", Ladder.ends(4) + ",0").at("/warnings/0/reason").asString())
+        .contains("takes no speeds");
+  }
+
+  private void finalizeUpgrade() {
+    rig.node.finalizeUpgrade();
+    for (String name : List.of(space, space + "-truck")) {
+      while (!MeridianSpace.hasCurrentRules(rig.node.client().find(name).orElseThrow())) {
+        LockSupport.parkNanos(20_000_000);
+      }
+    }
+    isFinalized = true;
+  }
+
+  /** As the command does it, with traffic just before each switch. */
+  private void release(@Nullable Ladder cars, Ladder trucks) {
+    if (cars != null) model.addedEdges().forEach(number -> row(number, "reset", true));
+    var list = new ProfileList(rig.node.client(), space, _ -> {});
+    list.beginRound(List.of(space));
+    if (cars != null) {
+      Consumer<String> hook =
+          step -> {
+            if (step.equals("switching")) putIncidents();
+            if (step.contains("is served from")) {
+              model.switchCar(cars);
+              if (isFinalized)
+                assertThat(listed("car"))
+                    .as("at the switch")
+                    .containsExactlyInAnyOrderElementsOf(model.rows(Users.CARS));
+            }
+          };
+      new Loader(rig.node.client(), space, Deployment.DEFAULT, hook)
+          .load(cars.text().read(folder), List.of(), true);
+      if (!isFinalized) model.forgetRoadsOfNoMap();
+      check("between the switches");
+      act(4);
+    }
+    rig.load(
+        space,
+        ProfileFile.named("truck"),
+        trucks.text().write(folder),
+        2,
+        step -> {
+          if (step.equals("switching")) putIncidents();
+        });
+    model.truck = trucks;
+    model.forgetRoadsOfNoMap();
+    // A loader that dies here leaves its end to the next.
+    if (!isFinalized || random.nextBoolean()) list.endRound();
+  }
+
+  private void putIncidents() {
+    for (int i = 0; i < 3; i++) put("late" + i, random.nextInt(Ladder.RUNGS));
+  }
+
+  private void carryOver(int step) throws Exception {
+    new ProfileList(rig.node.client(), space, _ -> {}).beginRound(List.of());
+    String old = space;
+    space = "next" + step;
+    load(model.car, "--partitions=" + (random.nextBoolean() ? 3 : 12));
+    run(new CarryOverCommand(), List.of("--from=" + old));
+    act(12);
+    run(new CarryOverCommand(), List.of("--from=" + old));
+    load(model.truck, "--profile=truck", "--partitions=2");
+    repeats.clear();
+    service.close();
+    service = rig.serve(space, false, _ -> {});
+  }
+
+  private void load(Ladder map, String... flags) {
+    List<String> words = new ArrayList<>(List.of(flags));
+    words.add("--leftovers=" + folder.resolve("leftovers.csv"));
+    words.add(map.text().write(folder).toString());
+    run(new LoadCommand(), words);
+  }
+
+  private void run(Runnable command, List<String> words) {
+    Stream<String> where = Stream.of("--cluster=" + rig.node.address(), "--space=" + space);
+    new CommandLine(command).parseArgs(Stream.concat(where, words.stream()).toArray(String[]::new));
+    command.run();
+  }
+
+  private void act(int times) {
+    for (int i = 0; i < times; i++) {
+      int number = random.nextInt(Ladder.RUNGS);
+      String weight = "" + (200_000 + random.nextInt(1000));
+      String incident = List.of("works", "crash", "late0").get(random.nextInt(3));
+      switch (random.nextInt(10)) {
+        case 0 -> put(incident, number);
+        case 1 -> {
+          rig.ok("DELETE /v1/incidents/" + incident, "");
+          model.incidents.remove(incident);
+        }
+        case 2, 3 -> row(number / 2 * 2, weight, true);
+        default ->
+            row(
+                number,
+                List.of("closed", "closed", "open", "reset", weight).get(random.nextInt(5)),
+                false);
+      }
+    }
+    Collections.shuffle(repeats, random);
+    repeats.stream().limit(times).forEach(Runnable::run);
+    check("after some traffic");
+  }
+
+  private void row(int number, String word, boolean add) {
+    String row = Ladder.ends(number) + "," + word;
+    JsonNode reply = send("POST /v1/traffic?add=" + add, row);
+    assertThat(reply.path("rejected").isEmpty()).as(row).isEqualTo(model.row(number, word, add));
+  }
+
+  private void put(String name, int number) {
+    model
+        .meant(number)
+        .ifPresent(road -> {
+          send("PUT /v1/incidents/" + name, "{\"edges\":[[" + Ladder.ends(number) + "]]}");
+          model.incidents.put(name, road);
+        });
+  }
+
+  private JsonNode send(String request, String body) {
+    if (random.nextBoolean()) return rig.ok(request, body);
+    String key = "key" + random.nextLong();
+    JsonNode reply = rig.ok(request, body, "Idempotency-Key", key);
+    repeats.add(() ->
+        assertThat(rig.ok(request, body, "Idempotency-Key", key))
+            .as("%s %s again", request, body)
+            .isEqualTo(reply));
+    return reply;
+  }
+
+  private void check(String when) {
+    assertThat(listed("car"))
+        .as("the car %s", when)
+        .containsExactlyInAnyOrderElementsOf(model.rows(Users.CARS));
+    assertThat(listed("truck"))
+        .as("the truck %s", when)
+        .containsExactlyInAnyOrderElementsOf(model.rows(Users.TRUCKS));
+  }
+
+  private List<String> listed(String profile) {
+    return rig.ok("GET /v1/traffic?profile=" + profile, "")
+        .path("rows")
+        .valueStream()
+        .map(JsonNode::toString)
+        .toList();
+  }
+}

@@ -1,0 +1,25 @@
+package meridian.rules;
+
+import java.util.List;
+
+/**
+ * What a loader has found of some {@link SideRoad}s in the profiles' maps. It counts only while the
+ * car's map and the {@link Round} are those that it saw, and passes over any road that has been
+ * written since.
+ *
+ * @param found their places now
+ * @param gone those that no map has. Their traffic is forgotten, since no row could lift it
+ * @param endsRound whether nothing is left to forget after it
+ */
+public record SideReview(
+    long map, Round round, List<SidePlace> found, List<SidePlace> gone, boolean endsRound) {
+  /**
+   * At {@link SideRoad#KEY} from before a command's first release until it has forgotten the roads
+   * that went. Meanwhile a road that one map has lost keeps its traffic for the maps to come.
+   *
+   * @param loader tells rival commands apart
+   */
+  public record Round(long loader) {
+    public static final Round NONE = new Round(0);
+  }
+}
