@@ -120,6 +120,26 @@ def transactions(rig: Rig, name: str = "transactions") -> None:
     orders.connector().require_refusal("compaction has deleted")
 
 
+def former_compaction(rig: Rig) -> None:
+    """The topic is no longer compacted, and an aborted transaction leaves a wider gap."""
+    orders = Orders(rig, "former")
+    orders.order(1)
+    orders.read_until(1)
+    orders.produce({"key": key, "number": 0} for key in [*range(100, 1100), 1099])
+    orders.admin("configure", 0, *COMPACT)
+    keys = itertools.count(2000)
+
+    def is_compacted() -> bool:
+        orders.produce([{"key": next(keys), "number": 0}])
+        return sum(it[0] == "1099" for it in rig.dump(orders.name, 1)) == 1
+
+    until("Kafka compacts", is_compacted)
+    orders.admin("configure", 0, "cleanup.policy=delete")
+    lines = [f'{key}\t{{"key":1,"number":1}}' for key in ["abort"] * 5 + ["a"]]
+    rig.produce(orders.name, lines, "transact")
+    orders.connector().require_refusal("compaction has deleted")
+
+
 def old_markers(shared: Rig) -> None:
     """Kafka has forgotten their producer, and could have compacted around them by now."""
     with shared.apart("forgetful") as rig:

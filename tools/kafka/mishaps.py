@@ -47,6 +47,7 @@ SIDE_BY_SIDE: list[Case] = [
     loss_mishaps.restored_twice,
     log_mishaps.compaction,
     log_mishaps.transactions,
+    log_mishaps.former_compaction,
     log_mishaps.added_partition,
     log_mishaps.growth,
     connector_mishaps.lost_progress,

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.DefaultHostResolver;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -86,18 +90,21 @@ final class BrokerLine implements AutoCloseable {
    *     witnesses.
    * @param epoch that of the leader which wrote it
    */
-  record Batch(
-      List<Bookmark.Witness> records,
-      long end,
-      int epoch,
-      boolean isMarker,
-      boolean isInTransaction)
+  record Batch(List<Bookmark.Witness> records, long end, int epoch, boolean isMarker)
       implements Found {
     Optional<Bookmark.Witness> at(long offset) {
       return records.stream().findFirst().filter(it -> it.offset() == offset);
     }
   }
 
+  /**
+   * The offsets of one of the producers' batches.
+   *
+   * @param isHidden whether it is a marker or was aborted, so that no consumer is shown it
+   */
+  record Span(long first, long end, boolean isHidden) {}
+
+  private static final int SPANS_BYTES = 256 << 10;
   private static final int CALL_MILLIS = 10_000;
 
   private final Node broker;
@@ -200,7 +207,7 @@ final class BrokerLine implements AutoCloseable {
   }
 
   Found read(Census.Leader leader, long offset) {
-    PartitionData found = fetchOneBatch(leader, offset, IsolationLevel.READ_UNCOMMITTED);
+    PartitionData found = fetch(leader, offset, 1, IsolationLevel.READ_UNCOMMITTED);
     if (Errors.forCode(found.errorCode()) == Errors.OFFSET_OUT_OF_RANGE) return new Outside();
     var batches = FetchResponse.recordsOrFail(found).batches().iterator();
     if (batches.hasNext()) return unpack(batches.next(), offset);
@@ -208,23 +215,44 @@ final class BrokerLine implements AutoCloseable {
     throw unreadable(leader, offset);
   }
 
-  /** For the batch that {@link #read} finds, whose transaction a consumer has seen decided. */
-  boolean isAborted(Census.Leader leader, long offset) {
-    PartitionData found = fetchOneBatch(leader, offset, IsolationLevel.READ_COMMITTED);
-    var batches = FetchResponse.recordsOrFail(found).batches().iterator();
-    if (!batches.hasNext()) throw unreadable(leader, offset);
-    RecordBatch batch = batches.next();
-    return Stream.ofNullable(found.abortedTransactions())
-        .flatMap(List::stream)
-        .anyMatch(
-            it -> it.producerId() == batch.producerId() && it.firstOffset() <= batch.lastOffset());
+  /**
+   * Some batches that end after an offset which a consumer has passed, or none if the log no longer
+   * has that offset. It unpacks no record.
+   */
+  List<Span> spansFrom(Census.Leader leader, long offset) {
+    PartitionData found = fetch(leader, offset, SPANS_BYTES, IsolationLevel.READ_COMMITTED);
+    var aborts = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    aborts.addAll(Objects.requireNonNullElse(found.abortedTransactions(), List.of()));
+    Set<Long> aborting = new HashSet<>();
+    List<Span> spans = new ArrayList<>();
+    for (RecordBatch batch : FetchResponse.recordsOrFail(found).batches()) {
+      while (!aborts.isEmpty() && aborts.element().firstOffset() <= batch.lastOffset()) {
+        aborting.add(aborts.remove().producerId());
+      }
+      if (batch.isControlBatch()) aborting.remove(batch.producerId());
+      boolean isHidden =
+          batch.isControlBatch()
+              || (batch.isTransactional() && aborting.contains(batch.producerId()));
+      spans.add(new Span(batch.baseOffset(), batch.nextOffset(), isHidden));
+    }
+    // A new leader may have the offset, and not show it yet.
+    if (spans.isEmpty()
+        && Errors.forCode(found.errorCode()) == Errors.NONE
+        && offset < endOfEpoch(leader, leader.epoch())) {
+      throw unreadable(leader, offset);
+    }
+    return spans;
   }
 
-  /** It names the topic by its id, so a namesake's records cannot pass for its own. */
-  private PartitionData fetchOneBatch(Census.Leader leader, long offset, IsolationLevel isolation) {
-    var oneBatch =
+  /**
+   * It brings one batch at least. It names the topic by its id, so a namesake's records cannot pass
+   * for its own.
+   */
+  private PartitionData fetch(
+      Census.Leader leader, long offset, int bytes, IsolationLevel isolation) {
+    var wanted =
         new FetchRequest.PartitionData(
-            leader.log().topicId(), offset, -1, 1, Optional.of(leader.epoch()));
+            leader.log().topicId(), offset, -1, bytes, Optional.of(leader.epoch()));
     var reply =
         (FetchResponse)
             call(
@@ -232,7 +260,7 @@ final class BrokerLine implements AutoCloseable {
                         ApiKeys.FETCH.latestVersion(false),
                         0,
                         0,
-                        Map.of(leader.log().topicPartition(), oneBatch))
+                        Map.of(leader.log().topicPartition(), wanted))
                     .isolationLevel(isolation));
     reply.error().maybeThrow();
     // A broker that throttles its caller sends no partition.
@@ -261,8 +289,7 @@ final class BrokerLine implements AutoCloseable {
         });
       }
     }
-    return new Batch(
-        records, batch.nextOffset(), epoch, batch.isControlBatch(), batch.isTransactional());
+    return new Batch(records, batch.nextOffset(), epoch, batch.isControlBatch());
   }
 
   private AbstractResponse call(AbstractRequest.Builder<?> request) {

@@ -3,9 +3,10 @@ package blackboard.topics;
 import blackboard.topics.Bookmark.Witness;
 import blackboard.topics.BrokerLine.Batch;
 import blackboard.topics.BrokerLine.Found;
+import blackboard.topics.BrokerLine.Span;
 import blackboard.topics.Census.Leader;
 import blackboard.topics.RecordBatch.Gap;
-import java.util.Comparator;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -87,40 +88,28 @@ record LogProbe(Brokers brokers, TopicIdPartition log) {
   /** A gap that compaction has left, unlike those of transactions' markers and aborted records. */
   Optional<Gap> compacted(List<Gap> gaps) {
     if (gaps.isEmpty()) return Optional.empty();
-    if (brokers.isCompacted(log.topic()).orElse(true)) {
-      // Each replica compacts in its own time, so not even a record that is there counts.
-      return brokers.leaders.ask(
-          log,
-          (line, leader) -> gaps.stream().filter(it -> lacksSome(line, leader, it)).findFirst());
-    }
-    // A topic may have been compacted for a while, which one gap shows as well as all.
-    Optional<Gap> widest = gaps.stream().max(Comparator.comparingLong(it -> it.end() - it.from()));
+    // What a log explains is harmless at any replica. The topic's settings of today prove nothing.
     return brokers.leaders.ask(
-        log, (line, leader) -> widest.filter(it -> lacksSome(line, leader, it)), Optional::isEmpty);
+        log, (line, leader) -> unexplained(line, leader, gaps), Optional::isEmpty);
   }
 
   /**
-   * A marker is a batch of one offset, with no record that a consumer is shown. So is a producer's
-   * last batch, which stays when it has been emptied. An offset that has expired since the reader's
-   * own fetch counts as a marker.
+   * A gap is harmless only where markers and aborted batches cover it. A committed batch is not,
+   * even if it is whole here, since each replica compacts in its own time. An offset that has
+   * expired since the reader's own fetch counts as a marker.
    */
-  private static boolean lacksSome(BrokerLine line, Leader leader, Gap gap) {
-    long offset = gap.from();
-    while (offset < gap.end()) {
-      if (!(line.read(leader, offset) instanceof Batch batch)) return false;
-      if (batch.records().isEmpty()) {
-        if (batch.end() != offset + 1 || !batch.isMarker()) return true;
-        offset++;
-      }
-      if (!batch.records().isEmpty()
-          && !(batch.isInTransaction() && line.isAborted(leader, offset))) {
-        // The replica that the reader fetched from has compacted what this one still has.
-        return true;
-      }
-      for (Witness record : batch.records()) {
-        if (offset < gap.end() && record.offset() != offset++) return true;
+  private static Optional<Gap> unexplained(BrokerLine line, Leader leader, List<Gap> gaps) {
+    var spans = new ArrayDeque<Span>();
+    for (Gap gap : gaps) {
+      for (long offset = gap.from(); offset < gap.end(); ) {
+        while (!spans.isEmpty() && spans.element().end() <= offset) spans.remove();
+        if (spans.isEmpty()) spans.addAll(line.spansFrom(leader, offset));
+        Span next = spans.peek();
+        if (next == null) break;
+        if (next.first() > offset || !next.isHidden()) return Optional.of(gap);
+        offset = next.end();
       }
     }
-    return false;
+    return Optional.empty();
   }
 }

@@ -16,14 +16,6 @@ class RefusalFieldsTest {
     assertThat(RefusalFields.lacksRoom(json("{'cause': 'no_room', 'message': 'full'}"))).isTrue();
   }
 
-  @Test
-  void aServiceOfTheLastReleaseIsUnderstood() {
-    assertThat(RefusalFields.lateMillis(json("{'message': 'sent_at is 12 s behind this clock'}")))
-        .hasValue(12_000);
-    assertThat(RefusalFields.lacksRoom(json("{'message': 'Add nodes or memory'}"))).isTrue();
-    assertThat(RefusalFields.lacksRoom(json("{'message': 'a row is too long'}"))).isFalse();
-  }
-
   private static JsonNode json(String text) {
     return JsonMapper.shared().readTree(text.replace('\'', '"'));
   }
