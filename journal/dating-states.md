@@ -16,9 +16,10 @@ The slower of two clocks is right for timers, and wrong here: an early date lets
 | Back, to where they were within the hour | Follow at once. | |
 | Back, further | Keep to the old time for five minutes. | |
 
-When the date falls, the state is saved whole. A restore starts from the newest base that is early enough, so it passes the misdated steps, and so does 0.7.0's. That also mends a target that 0.7.0 has misdated.
+A fall of up to 30 s is waited out, with dates a millisecond apart. After a longer one the state is saved whole. A restore starts from the newest base that is early enough, so it passes the misdated steps, and so does 0.7.0's. That also mends a target that 0.7.0 has misdated.
 
 My first draft let any fall count at once. A clock that was set back for 3 s would then have left a base that hid an hour of good states. The second forgot the time from before a restart, and a test with a restart during the leap restored 3 of 23 rows.
+The third followed any fall of 2 s. The simulator's clocks differ by up to 2 s and run at different rates, and around a node's failure 2 of 1,500 seeds found a state hidden by its successor.
 
 If most clocks are wrong for longer, the states of that time are misdated, and nothing can tell.
 

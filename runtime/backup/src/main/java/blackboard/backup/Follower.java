@@ -45,6 +45,12 @@ public final class Follower {
   /** An idle space gets a point this often, for its timers' sake. */
   private static final long IDLE_MILLIS = 60_000;
 
+  /**
+   * Clocks that differ by seconds move the agreed time as nodes come and go. Dates wait out such a
+   * fall, since a base with an earlier date would hide the states before it.
+   */
+  private static final long MOST_STALL_MILLIS = 30_000;
+
   private static final long RETRY_MILLIS = 500;
   private static final Duration MAP_PATIENCE = Duration.ofMillis(200);
 
@@ -311,7 +317,7 @@ public final class Follower {
   private Times timesOf(long askedSteadyMillis) {
     long nowMillis = clock.epochMillis();
     long askedMillis = nowMillis - (clock.steadyMillis() - askedSteadyMillis);
-    if (nowMillis >= lastMillis - NodesClock.LEAP_MILLIS) {
+    if (nowMillis >= lastMillis - MOST_STALL_MILLIS) {
       return new Times(askedMillis, Math.max(lastMillis + 1, nowMillis));
     }
     // A restore stops at the first step that is too late, so only a base can lead past those.

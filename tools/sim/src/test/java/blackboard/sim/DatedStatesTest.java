@@ -102,6 +102,24 @@ class DatedStatesTest extends FollowedLedger {
     for (int write : new int[] {0, 2, 22, 24}) assertRestoresRightly(write);
   }
 
+  @Test
+  void aFallOfTheAgreedTimeBySecondsHidesNoState() {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    List<SimNode> nodes = script.cluster.nodes();
+    nodes.get(1).process().stepWallClock(10 * SECONDS);
+    nodes.get(2).process().stepWallClock(10 * SECONDS);
+    Runnable kill = followUntilKilled(USUAL);
+    writeFor(3);
+    kill.run();
+    nodes.get(2).kill();
+    nodes.get(1).process().stepWallClock(-10 * SECONDS);
+    follow(USUAL);
+    writeFor(12);
+
+    assertThat(wholePoints()).isOne();
+    assertEveryPointIsRight();
+  }
+
   /** Some of the pauses keep the follower from hearing that a version has closed. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
