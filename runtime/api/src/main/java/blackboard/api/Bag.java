@@ -32,8 +32,8 @@ public interface Bag<K, B> {
   Bag<K, B> leasedInOrder();
 
   /**
-   * Limits how often a tuple is leased. When a lease runs out or is given back, the tuple stays
-   * aside for a pause, which doubles each time, up to an hour. After the last attempt, a rule moves
+   * Limits how often a tuple is leased. When a lease runs out or is given back, clients cannot
+   * get the tuple for a pause, which doubles each time, up to an hour. After the last attempt, a rule moves
    * it to another bag instead. That rule is named {@code "give up "} and the type's name.
    *
    * @param attempts 1 or more

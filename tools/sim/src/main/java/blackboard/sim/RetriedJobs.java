@@ -31,7 +31,11 @@ final class RetriedJobs {
 
   record Ended(long id, boolean isDone) {}
 
-  record Jobs(boolean inRuns, boolean inOrder, long pauseMillis) implements Program {
+  record Jobs(boolean inRuns, boolean inOrder, long pauseMillis, boolean hasDeadline) implements Program {
+    Jobs(boolean inRuns, boolean inOrder, long pauseMillis) {
+      this(inRuns, inOrder, pauseMillis, false);
+    }
+
     @Override
     public void define(Rules rules) {
       if (inRuns) rules.inRuns();
@@ -40,6 +44,12 @@ final class RetriedJobs {
       var jobs = rules.bag(Job.class, keys, Job::key);
       jobs.retry(ATTEMPTS, Duration.ofMillis(pauseMillis), ended, job -> new Ended(job.id, false));
       if (inOrder) jobs.leasedInOrder();
+      if (hasDeadline) {
+        rules
+            .rule("deadline", jobs)
+            .after(Duration.ofMillis(300))
+            .fire((job, out) -> out.emit(ended, new Ended(job.id, false)));
+      }
     }
   }
 
@@ -67,7 +77,7 @@ final class RetriedJobs {
   static CompletableFuture<?> run(
       World world, SimClients clients, Session trial, Predicate<SpaceSpec> needsDeploy) {
     Dice dice = world.dice();
-    var program = new Jobs(dice.nextBoolean(), dice.nextBoolean(), dice.pick(List.of(0, 20, 100)));
+    var program = new Jobs(dice.nextBoolean(), dice.nextBoolean(), dice.pick(List.of(0, 20, 100)), dice.nextBoolean());
     return clients
         .create(SPACE, program, dice.nextInt(1, 4), false)
         .thenCompose(_ -> clients.open(SPACE))

@@ -67,8 +67,8 @@ public final class Leases {
   /** The end of a lease that counts as no delivery, such as one that reached nobody. */
   private static final long UNDELIVERED = -1;
 
-  /** The token of a term that nobody holds, and that keeps a tuple aside between two attempts. */
-  private static final long PAUSE = Long.MIN_VALUE;
+  /** Such a term keeps a tuple from clients between two attempts, and from no rule. */
+  private static final long PAUSE = Tuples.PAUSE_TOKEN;
 
   /**
    * The token of a term that nobody holds, and that keeps a tuple aside after its lease has ended
@@ -439,6 +439,7 @@ public final class Leases {
       Tuples.setDeliveries(context.store, spot, held.row, count);
       if (retries != null && retries.pauseMillis(count) > 0) {
         store(spot, held.row, PAUSE, endAfter(retries.pauseMillis(count)));
+        returned.accept(held);
         return;
       }
     }

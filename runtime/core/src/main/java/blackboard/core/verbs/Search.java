@@ -195,7 +195,7 @@ public final class Search {
 
   private boolean matchesAlone(Store store, Row row) {
     if (takeable
-        && (Tuples.isWithheld(store, type, row)
+        && (Tuples.isWithheldFromClients(store, type, row)
             || Tuples.isSpent(store, type, row)
             || isEarmarked.test(row))) {
       return false;

@@ -1,5 +1,6 @@
 package blackboard.core.engine.matching;
 
+import java.util.stream.Stream;
 import blackboard.core.engine.scheduling.Agenda;
 import blackboard.core.engine.scheduling.Blocked;
 import blackboard.core.engine.scheduling.Task;
@@ -12,7 +13,6 @@ import blackboard.core.engine.tuples.TypePlan;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
-import blackboard.program.TupleType;
 import java.util.List;
 
 /** Says, in a user's words, why a stored tuple has not fired. */
@@ -27,11 +27,7 @@ public record Explainer(
       return List.of("parked: %s failed with %s".formatted(failure.rule(), failure.error()));
     }
     if (Tuples.isAside(context.store, tuple.type(), tuple.high(), tuple.low(), tuple.row())) {
-      TupleType type = plan.schema.type(tuple.type());
-      return List.of(
-          type != null && type.retries() != null
-              ? "leased to a client, or in the pause before its next attempt"
-              : "leased to a client, until it completes the lease or the lease runs out");
+      return List.of("leased to a client, until it completes the lease or the lease runs out");
     }
     List<String> reasons =
         plan.schema.rules().stream()
@@ -42,6 +38,9 @@ public record Explainer(
                     + UserCode.orElse(
                         () -> reason(rule, tuple, otherwise), error -> "fails with " + error))
             .toList();
+    if (context.store.contains(Trees.leased(tuple.type()), tuple.high(), tuple.low(), tuple.row())) {
+      return Stream.concat(Stream.of("in the pause before its next attempt"), reasons.stream()).toList();
+    }
     return reasons.isEmpty() ? List.of("no rule is triggered by this type") : reasons;
   }
 

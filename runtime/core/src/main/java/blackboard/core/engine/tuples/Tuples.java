@@ -1,5 +1,6 @@
 package blackboard.core.engine.tuples;
 
+import java.util.Arrays;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
@@ -24,6 +25,12 @@ import java.util.function.LongSupplier;
  * on its live store, and any replica to complete a snapshot with what arrived late.
  */
 public final class Tuples {
+  /** The token of a lease's term that nobody holds, and that is the pause between two attempts. */
+  public static final long PAUSE_TOKEN = Long.MIN_VALUE;
+
+  /** A stored term begins with its token. */
+  private static final byte[] PAUSE_START = Codec.of(Long.class).encode(PAUSE_TOKEN);
+
   /** A snapshot numbers the tuples that were on their way from here, behind all stored ones. */
   public static final long FIRST_LATE_ROW = 1L << 61;
 
@@ -267,15 +274,28 @@ public final class Tuples {
     store.put(Trees.leased(spot.type()), spot.high(), spot.low(), ~row, COUNTS.encode(count));
   }
 
-  /** Whether a tuple is parked or leased: readers see it, but nothing may take it. */
+  /** Whether a tuple is parked or leased: readers see it, but no rule may take it. */
   public static boolean isAside(Store store, int type, long high, long low, long row) {
-    return store.contains(Trees.parked(type), high, low, row)
-        || store.contains(Trees.leased(type), high, low, row);
+    if (store.contains(Trees.parked(type), high, low, row)) return true;
+    byte[] term = store.get(Trees.leased(type), high, low, row);
+    return term != null && !isPause(term);
   }
 
-  /** Whether nobody may take a tuple, since it is aside or behind one that is parked. */
+  private static boolean isPause(byte[] term) {
+    return term.length > PAUSE_START.length
+        && Arrays.equals(term, 0, PAUSE_START.length, PAUSE_START, 0, PAUSE_START.length);
+  }
+
+  /** Whether no rule may take a tuple, since it is aside or behind one that is parked. */
   public static boolean isWithheld(Store store, TupleType type, Row row) {
     return isAside(store, type.id(), row.high(), row.low(), row.row())
+        || isHeldBack(store, type, row.high(), row.low(), row.row());
+  }
+
+  /** The same for a client, who must also wait out the pause between two attempts. */
+  public static boolean isWithheldFromClients(Store store, TupleType type, Row row) {
+    return store.contains(Trees.parked(type.id()), row.high(), row.low(), row.row())
+        || store.contains(Trees.leased(type.id()), row.high(), row.low(), row.row())
         || isHeldBack(store, type, row.high(), row.low(), row.row());
   }
 
