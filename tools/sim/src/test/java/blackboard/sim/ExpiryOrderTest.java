@@ -25,7 +25,10 @@ class ExpiryOrderTest {
 
   private static final long EARLY = 0;
   private static final long HERE = 2;
-  private static final long BESIDE = 3;
+
+  /** A task reserves this key first, and so waits for it without holding the row. */
+  private static final long BESIDE = 1;
+
   private static final Duration AGE = Duration.ofSeconds(2);
 
   record Hold(long key, long id, Instant renewed) {}
