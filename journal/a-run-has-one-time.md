@@ -27,7 +27,7 @@ If something does, the partition starts no task and is not quiet. It sends its c
 The partition stores it in the entry of its next batch.
 
 - **A new leader** finds the same two times and the same timers. If its predecessor was quiet without asking, nothing was in doubt, and nothing is now. If the answer was stored, it stands.
-- **A new coordinator** does not know the age of its predecessor's runs, since its clock stood still in between. It says so, and what is in doubt waits for a later run. An `await` is asked again there, and so gets one.
+- **A new coordinator** does not know the age of its predecessor's runs, since its clock stood still in between. It says so, and what is in doubt waits for a later run. An `await` [waits for that one](bugs/await-passes-due-timer.md).
 - **Timers in doubt take their places among the ready tasks,** and are taken back if they turn out early. Holding them aside instead would have let an untimed trigger pass an overdue timer at its key.
 - **A release has no time at all.** It is filed in the inbox under its run, as a completion is.
 

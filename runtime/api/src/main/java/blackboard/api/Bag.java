@@ -32,9 +32,9 @@ public interface Bag<K, B> {
   Bag<K, B> leasedInOrder();
 
   /**
-   * Limits how often a tuple is leased. When a lease runs out or is given back, clients cannot
-   * get the tuple for a pause, which doubles each time, up to an hour. After the last attempt, a rule moves
-   * it to another bag instead. That rule is named {@code "give up "} and the type's name.
+   * Limits how often a tuple is leased. When a lease runs out or is given back, clients cannot get
+   * the tuple for a pause, which doubles each time, up to an hour. After the last attempt, a rule
+   * moves it to another bag instead. That rule is named {@code "give up "} and the type's name.
    *
    * @param attempts 1 or more
    * @param firstPause from 0 to an hour

@@ -31,7 +31,8 @@ final class RetriedJobs {
 
   record Ended(long id, boolean isDone) {}
 
-  record Jobs(boolean inRuns, boolean inOrder, long pauseMillis, boolean hasDeadline) implements Program {
+  record Jobs(boolean inRuns, boolean inOrder, long pauseMillis, boolean hasDeadline)
+      implements Program {
     Jobs(boolean inRuns, boolean inOrder, long pauseMillis) {
       this(inRuns, inOrder, pauseMillis, false);
     }
@@ -77,7 +78,12 @@ final class RetriedJobs {
   static CompletableFuture<?> run(
       World world, SimClients clients, Session trial, Predicate<SpaceSpec> needsDeploy) {
     Dice dice = world.dice();
-    var program = new Jobs(dice.nextBoolean(), dice.nextBoolean(), dice.pick(List.of(0, 20, 100)), dice.nextBoolean());
+    var program =
+        new Jobs(
+            dice.nextBoolean(),
+            dice.nextBoolean(),
+            dice.pick(List.of(0, 20, 100)),
+            dice.nextBoolean());
     return clients
         .create(SPACE, program, dice.nextInt(1, 4), false)
         .thenCompose(_ -> clients.open(SPACE))

@@ -270,6 +270,32 @@ class LaggingTierTest {
     assertBilled(500);
   }
 
+  /** The run's time errs early by a hundredth of the lag, and by all of it under a new leader. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAwaitWaitsForATimerThatWasDueJustBeforeIt(boolean coordinatorChanges) {
+    long trueMillis = script.world.timeline().nanos() / MILLIS;
+    for (SimNode node : script.cluster.nodes()) {
+      node.process().stepWallClock((trueMillis + 2000 - node.process().epochMillis()) * MILLIS);
+    }
+    script.runFor(15 * SECONDS);
+    write(new Price(BESIDE, 500));
+    long dueMillis = nowMillis() + 1000;
+    write(new Expiry(HERE, dueMillis));
+    script.finish();
+    write(new Hop(HERE, 500));
+    script.runFor((dueMillis + 1 - nowMillis()) * MILLIS);
+    var finished = script.space.await(Duration.ofSeconds(50));
+    script.runFor(3 * SECONDS);
+    assertThat(finished).isNotDone();
+    if (coordinatorChanges) restart(script.leader(script.partition(0)));
+    assertThat(script.await(finished).finished()).isTrue();
+    long run = script.await(script.space.latestVersion(0, Duration.ZERO)).version();
+    script.runFor(100 * MILLIS);
+    var snapshots = new ReplicaSnapshots(script.cluster, script.spec);
+    assertThat(snapshots.scanAll(run, script.space.type("Bill").id(), false)).hasSize(1);
+  }
+
   @Test
   void aSteadyFeedKeepsNoTimerOut() {
     setDeadline(HERE);

@@ -147,6 +147,7 @@ final class Leader {
       }
       case Message.Progress(Signal.WhenBegun asked) -> {
         parts.runTimes.answer(from, asked);
+        tracker.doubt(asked.run());
         return;
       }
       case Message.Progress(Signal.BegunAt answer) -> {

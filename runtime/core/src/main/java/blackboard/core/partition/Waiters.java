@@ -10,6 +10,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,21 @@ final class Waiters {
   /** The question of an await that has run out stays open for so long, for its repeat. */
   private static final long LINGER_MILLIS = 30_000;
 
+  /** Far more runs than end between an await and its repeat. */
+  private static final int MOST_DOUBTED_RUNS = 256;
+
   private record Waiter(Caller caller, Request request, Goal goal, long deadlineMillis) {}
 
   private final Outgoing outgoing;
   private final List<Waiter> waiters = new ArrayList<>();
+
+  /** For a run that may have left a due timer behind, the run whose end an await needs instead. */
+  private final TreeMap<Long, Long> afterDoubt = new TreeMap<>();
+
+  /** Any run before this one may have, since an earlier coordinator was asked for their times. */
+  private long firstUndoubtedRun;
+
+  private long awaitedRun;
 
   /** None of the waiters has reached this one. */
   private @Nullable KnownProgress judged;
@@ -58,6 +70,39 @@ final class Waiters {
     quietQuestion = Signal.NO_QUESTION;
   }
 
+  /**
+   * Notes that a later tier has asked for a run's time. The answer errs early, so a timer that was
+   * due before an await may be left for a later run.
+   *
+   * @param laterRun one that has yet to begin
+   */
+  void doubt(long run, long laterRun) {
+    afterDoubt.putIfAbsent(run, laterRun);
+    if (afterDoubt.size() > MOST_DOUBTED_RUNS) afterDoubt.pollFirstEntry();
+    judged = null;
+  }
+
+  void doubtAllBefore(long run) {
+    firstUndoubtedRun = run;
+  }
+
+  /** The newest run that an await needs only because of such a doubt. */
+  long awaitedRun() {
+    return awaitedRun;
+  }
+
+  /** The waiter keeps its own goal, so that no repeat of its call is put off once more. */
+  private Goal goalOf(Waiter waiter) {
+    if (!(waiter.request instanceof Request.Await
+        && waiter.goal instanceof Goal.Version(long run))) {
+      return waiter.goal;
+    }
+    long later = Math.max(afterDoubt.getOrDefault(run, run), firstUndoubtedRun);
+    if (later == run) return waiter.goal;
+    awaitedRun = Math.max(awaitedRun, later);
+    return new Goal.Version(later);
+  }
+
   boolean isEndAwaited() {
     return endAwaited;
   }
@@ -90,7 +135,7 @@ final class Waiters {
             frontier.readable().version(), frontier.readable().parked(), revision, cleanSince);
     waiters.removeIf(waiter -> {
       boolean forEnd = waiter.request instanceof Request.Await;
-      if (frontier.hasReached(waiter.goal)) {
+      if (frontier.hasReached(goalOf(waiter))) {
         outgoing.answer(
             waiter.caller,
             forEnd ? new Reply.Progress(true, frontier.parkedAt(waiter.goal), "") : version);

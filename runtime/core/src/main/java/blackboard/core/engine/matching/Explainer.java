@@ -1,6 +1,5 @@
 package blackboard.core.engine.matching;
 
-import java.util.stream.Stream;
 import blackboard.core.engine.scheduling.Agenda;
 import blackboard.core.engine.scheduling.Blocked;
 import blackboard.core.engine.scheduling.Task;
@@ -14,6 +13,7 @@ import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Says, in a user's words, why a stored tuple has not fired. */
 public record Explainer(
@@ -38,8 +38,10 @@ public record Explainer(
                     + UserCode.orElse(
                         () -> reason(rule, tuple, otherwise), error -> "fails with " + error))
             .toList();
-    if (context.store.contains(Trees.leased(tuple.type()), tuple.high(), tuple.low(), tuple.row())) {
-      return Stream.concat(Stream.of("in the pause before its next attempt"), reasons.stream()).toList();
+    if (context.store.contains(
+        Trees.leased(tuple.type()), tuple.high(), tuple.low(), tuple.row())) {
+      return Stream.concat(Stream.of("in the pause before its next attempt"), reasons.stream())
+          .toList();
     }
     return reasons.isEmpty() ? List.of("no rule is triggered by this type") : reasons;
   }

@@ -1,6 +1,5 @@
 package blackboard.core.engine.tuples;
 
-import java.util.Arrays;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
@@ -14,6 +13,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
