@@ -333,8 +333,11 @@ public final class Engine {
     return !locks.isEmpty();
   }
 
-  /** Queues for some distinct keys, and runs a job while it holds them. */
-  public void whenHolding(Collection<Spot> spots, Runnable job) {
+  /**
+   * Queues for some distinct keys, and runs a job while it holds them. Returns the way to leave the
+   * queue before that.
+   */
+  public Runnable whenHolding(Collection<Spot> spots, Runnable job) {
     Locks.Claim[] claim = new Locks.Claim[1];
     claim[0] =
         locks.claim(
@@ -343,6 +346,7 @@ public final class Engine {
               job.run();
               locks.release(claim[0]);
             });
+    return () -> locks.release(claim[0]);
   }
 
   /** Those of a write's keys at which it might overtake a trigger that could fire. */
@@ -363,9 +367,12 @@ public final class Engine {
     return visible.stream().filter(fences::hasStoredTrigger).toList();
   }
 
-  /** Runs a job once the triggers that are at some keys now have fired, or been unable to. */
-  public void afterTriggers(List<Spot> spots, Runnable job) {
-    fences.add(spots, job);
+  /**
+   * Runs a job once the triggers that are at some keys now have fired, or been unable to. Returns
+   * the way to call that off.
+   */
+  public Runnable afterTriggers(List<Spot> spots, Runnable job) {
+    return fences.add(spots, job);
   }
 
   public void receive(int from, Letter letter) {

@@ -43,6 +43,12 @@ final class Call {
   /** Whether it has queued for keys, triggers or a run, or searched in an earlier batch. */
   boolean hasQueued;
 
+  /** While it queues for keys or triggers, gives up its place there. */
+  Runnable leaveQueue = () -> {};
+
+  /** Whether that place is behind triggers. */
+  boolean followsTriggers;
+
   /** What an explain has found in its earlier stretches. */
   List<Reply.Explanation> explained = List.of();
 

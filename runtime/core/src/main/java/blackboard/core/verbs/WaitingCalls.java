@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The calls that wait for reserved keys or for the end of a run, and how long each may. */
 final class WaitingCalls {
@@ -48,13 +49,14 @@ final class WaitingCalls {
   boolean removeForKeys(Call call) {
     boolean queued = forKeys.remove(call);
     bytesForKeys -= queued ? call.sizeBytes : 0;
+    call.leaveQueue = () -> {};
+    call.followsTriggers = false;
     return queued;
   }
 
   List<Call> takeAllForKeys() {
     List<Call> calls = List.copyOf(forKeys);
-    forKeys.clear();
-    bytesForKeys = 0;
+    calls.forEach(this::removeForKeys);
     return calls;
   }
 
@@ -75,18 +77,22 @@ final class WaitingCalls {
     return forRun.remove(call);
   }
 
-  /** Bounds the wait of a take, and of any call that waits for a run. */
+  /** Bounds a call's wait, since its caller may have left, and its place holds others up. */
   void limitHold(Call call) {
     long endMillis = context.clockMillis + Timings.HOLD_MILLIS;
     if (call.request instanceof Request.Take) {
       holds.add(new Hold(call, Math.min(call.deadlineMillis, endMillis)));
-    } else if (forRun.contains(call)) {
+    } else {
       holds.add(new Hold(call, endMillis));
     }
   }
 
-  /** Hands over the calls that have queued for too long, and returns when the next will have. */
-  long endHolds(Consumer<Call> answer) {
+  /**
+   * Hands over the calls that have queued for too long, and returns when the next will have. A
+   * backlog of triggers may be long without any fault, so a call stays behind it while it is
+   * wanted.
+   */
+  long endHolds(Predicate<Call> isWanted, Consumer<Call> answer) {
     while (!holds.isEmpty()) {
       Call call = holds.element().call;
       boolean queues = forRun.contains(call) || forKeys.contains(call);
@@ -94,8 +100,11 @@ final class WaitingCalls {
         return holds.element().endMillis;
       }
       holds.remove();
-      if (queues) {
+      if (queues && call.followsTriggers && isWanted.test(call)) {
+        limitHold(call);
+      } else if (queues) {
         forRun.remove(call);
+        call.leaveQueue.run();
         removeForKeys(call);
         call.heldTooLong = true;
         answer.accept(call);

@@ -52,9 +52,12 @@ public final class Fences {
     return false;
   }
 
-  public void add(List<Spot> spots, Runnable job) {
+  /** Returns the way to take it out again. */
+  public Runnable add(List<Spot> spots, Runnable job) {
     agenda.settleTimers();
-    fences.add(new Fence(context.newNumber(), new ArrayDeque<>(spots), job));
+    long number = context.newNumber();
+    fences.add(new Fence(number, new ArrayDeque<>(spots), job));
+    return () -> fences.removeIf(it -> it.number == number);
   }
 
   /** Runs the jobs that have no older task left to wait for, until it must stop. */
