@@ -174,7 +174,8 @@ public final class Exports {
 
   private boolean add(ParkedWrites.Write write) {
     Parcel row = write.row();
-    var why = new Content.Parked(write.why().rule(), write.why().error());
+    Failure failure = new ParkedWrites(state).why(write);
+    var why = new Content.Parked(failure.rule(), failure.error());
     contents.add(
         new Content.ParkedWrite(row.type(), new Position(row.key(), row.row()), row.bytes(), why));
     bytes += row.bytes().length + why.error().length();

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
@@ -28,8 +29,13 @@ public sealed interface Edit {
   record Add(List<Parcel> parcels) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
+      var parked = new ParkedWrites(context.store);
+      boolean mayOvertake = engine.schema().inRuns() && parked.count() > 0;
       for (Parcel written : parcels) {
-        if (!OlderWriters.parks(written, context::newNumber, context, engine.schema())) {
+        if (OlderWriters.parks(written, context::newNumber, context, engine.schema())) {
+          mayOvertake = true;
+        } else {
+          if (mayOvertake) parked.overtake(written);
           store(written, context, engine);
         }
       }

@@ -110,11 +110,12 @@ public record LeaderInspection(
             Failure why = Tuples.FAILURES.decode(row.bytes());
             return tuple != null && adds.test(task(type, Search.position(row), tuple, why));
           });
-      new ParkedWrites(context.store)
+      var writes = new ParkedWrites(context.store);
+      writes
           .scan(
               type,
               after.map(it -> it.row() + 1).orElse(0L),
-              it -> adds.test(task(type, it.position(), it.row().bytes(), it.why())));
+              it -> adds.test(task(type, it.position(), it.row().bytes(), writes.why(it))));
     }
     return new Reply.ParkedTasks(tasks, Tuples.parkedCount(context.store));
   }

@@ -18,7 +18,10 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Retries or discards a table's {@link ParkedWrites}. A retry is a new write of the same bytes. */
+/**
+ * Retries or discards a table's {@link ParkedWrites}. A retry is a new write of the same bytes,
+ * unless a client has written or removed the row since.
+ */
 record UnparkWrites(Context context, Layout.Type type, @Nullable TupleType declared) {
   Outcome unpark(Request.Unpark unpark, Turn turn) {
     var parked = new ParkedWrites(context.store);
@@ -43,8 +46,10 @@ record UnparkWrites(Context context, Layout.Type type, @Nullable TupleType decla
       return wait.get();
     }
     for (Write write : page) {
-      parked.remove(write);
-      if (declared != null && !unpark.drop()) {
+      if (unpark.drop()) {
+        parked.remove(write);
+      } else if (declared != null && !parked.isOvertaken(write)) {
+        parked.remove(write);
         retry(write, declared, turn.engine());
       }
     }
@@ -80,6 +85,7 @@ record UnparkWrites(Context context, Layout.Type type, @Nullable TupleType decla
       OlderWriters.park(row, write.number(), why, context.store, engine.schema());
     } else if (!OlderWriters.parks(row, write::number, context, engine.schema())) {
       Edit.Add.store(row, context, engine);
+      new ParkedWrites(context.store).applied(write);
     }
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.node.verbs;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +40,8 @@ class JoinedRowsTest {
     record Tick(long id) {}
 
     record Raise(long id) {}
+
+    record Lower(long id) {}
 
     record Address(String town) {}
 
@@ -83,6 +86,10 @@ class JoinedRowsTest {
             limit.set(new Grown.Limit(it.id(), 10, 20, 0));
             user.set(new Grown.User(it.id(), new Grown.Address("Ely", 3)));
           });
+      rules
+          .rule("lower", rules.bag(Old.Lower.class, ids, Old.Lower::id))
+          .with(limits.slot())
+          .fire((it, limit, _) -> limit.set(new Grown.Limit(it.id(), 2, 20, 1)));
       rules.bag(Grown.Latest.class, ids, Grown.Latest::id).merge((_, next) -> next);
       rules.rule("tick", rules.bag(Old.Tick.class, ids, Old.Tick::id)).fire((_, _) -> {});
     }
@@ -181,7 +188,7 @@ class JoinedRowsTest {
     Restore.from(
         folder.resolve("backup"), embedded.client(), Optional.of("copy"), OptionalInt.of(3));
     Space copy = embedded.client().space("copy");
-    copy.write(new Grown.Limit(1, 2, 20, 1));
+    copy.write(new Old.Lower(1));
     finish(copy);
     assertThat(copy.retryAll()).isOne();
     assertThat(copy.read(Match.of(Grown.Limit.class).at(1L))).contains(new Grown.Limit(1, 2, 5, 1));
@@ -191,6 +198,34 @@ class JoinedRowsTest {
     assertThat(space.await(Duration.ofMinutes(1)).parked()).isZero();
     assertThat(space.read(Match.of(Grown.Limit.class).at(1L)))
         .contains(new Grown.Limit(1, 10, 20, 0));
+  }
+
+  @Test
+  void aRetryUndoesNoLaterWriteOrRemoval(@TempDir Path folder) throws IOException {
+    Space space = grown(true);
+    writeBehindARule(
+        space,
+        3,
+        () ->
+            write(
+                space,
+                "Limit",
+                "[{'id': 1, 'high': 5}, {'id': 2, 'high': 5}, {'id': 3, 'high': 5}, {'id': 3, 'high': 6}]"));
+    space.write(new Grown.Limit(1, 2, 30, 0), new Old.Lower(3));
+    space.remove(Match.of(Grown.Limit.class).at(2L));
+    finish(space);
+    Backup.save(embedded.client(), space.spec().name(), folder.resolve("backup"));
+    Restore.from(
+        folder.resolve("backup"), embedded.client(), Optional.of("later"), OptionalInt.of(3));
+
+    for (Space it : List.of(space, embedded.client().space("later"))) {
+      it.retryAll();
+      assertThat(it.readAll(Match.of(Grown.Limit.class)))
+          .containsExactlyInAnyOrder(new Grown.Limit(1, 2, 30, 0), new Grown.Limit(3, 2, 6, 1));
+      assertThat(it.parked(9).tasks())
+          .hasSize(2)
+          .allMatch(task -> task.error().contains("written or removed since"));
+    }
   }
 
   @Test

@@ -11,6 +11,9 @@ import java.util.function.Predicate;
  * Clients' rows that were confirmed for a run, and could not be joined with the rows that they met
  * there. They lie outside their tables, where nothing reads them, until they are retried or
  * discarded.
+ *
+ * <p>A retry must not undo a later write or removal. So the row has a note among the {@link
+ * Vacancies} for as long as there has been none, with the least number that may still be retried.
  */
 public record ParkedWrites(Store store) {
   /** One of them. Its number gives the order of arrival. */
@@ -19,6 +22,10 @@ public record ParkedWrites(Store store) {
     /** What names it among its table's parked tasks. */
     public Position position() {
       return new Position(row.key(), number);
+    }
+
+    private Position place() {
+      return new Position(row.key(), row.row());
     }
   }
 
@@ -29,9 +36,37 @@ public record ParkedWrites(Store store) {
   /** In place of a type. */
   private static final long COUNT = -1;
 
+  private static final String OVERTAKEN =
+      "its row may have been written or removed since; write what should be there, and discard it";
+
   public void add(Write write) {
     store.put(Trees.META, KIND, write.row.type(), write.number, WRITES.encode(write));
     setCount(count() + 1);
+    if (!write.why.error().equals(OVERTAKEN)
+        && Vacancies.numberAt(store, write.row.type(), write.place()).isEmpty()) {
+      Vacancies.keep(store, write.row.type(), write.place(), write.number);
+    }
+  }
+
+  /** For each row that a client writes. */
+  public void overtake(Parcel row) {
+    Vacancies.forget(store, row.type(), row.high(), row.low(), row.row());
+  }
+
+  /** For one that a retry has stored, which overtakes only the older ones. */
+  public void applied(Write write) {
+    Vacancies.keep(store, write.row.type(), write.place(), write.number);
+  }
+
+  public boolean isOvertaken(Write write) {
+    return write.why.error().equals(OVERTAKEN)
+        || Vacancies.numberAt(store, write.row.type(), write.place()).orElse(Long.MAX_VALUE)
+            > write.number;
+  }
+
+  /** Why one is parked now. */
+  public Failure why(Write write) {
+    return isOvertaken(write) ? new Failure(write.why.rule(), OVERTAKEN) : write.why;
   }
 
   public void remove(Write write) {

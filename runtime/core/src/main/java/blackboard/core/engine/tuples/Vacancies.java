@@ -1,5 +1,6 @@
 package blackboard.core.engine.tuples;
 
+import java.util.OptionalLong;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
@@ -10,7 +11,8 @@ import blackboard.wire.space.Timings;
  * The rows of tables whose takers fell silent, and that nobody has removed since. Only these may
  * come back late. A write needs no note: its row stays, or goes by a removal.
  *
- * <p>Each is a row of {@link Trees#SESSIONS} with its take's number.
+ * <p>Each is a row of {@link Trees#SESSIONS} with its take's number. {@link ParkedWrites} use the
+ * same notes.
  */
 public final class Vacancies {
   /** Keeps the keys of types apart, and from those of sessions. */
@@ -43,13 +45,17 @@ public final class Vacancies {
 
   /** Whether the last thing that removed a row was this handover's take. */
   public static boolean isLeftBy(Store store, int type, Position at, long handover) {
+    return numberAt(store, type, at).equals(OptionalLong.of(handover));
+  }
+
+  static OptionalLong numberAt(Store store, int type, Position at) {
     byte[] row = store.get(Trees.SESSIONS, high(type, at.key().high()), at.key().low(), at.row());
     if (row == null) {
-      return false;
+      return OptionalLong.empty();
     }
     var in = new Input(row);
     long _ = in.varLong();
-    return in.varLong() == handover;
+    return OptionalLong.of(in.varLong());
   }
 
   /** For every removal of a table's row, also of one that is not there. */
