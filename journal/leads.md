@@ -12,7 +12,6 @@ No tuple was lost or delivered twice. Restores into other counts of partitions h
 
 - A client that always closes by a reset, as some load balancers do, may leave tuples in doubt that it has got.
 - The reply in two packets was measured only on Linux's loopback. Other stacks may still put their acknowledgement off.
-- A row in doubt whose key a deploy has changed may go back although it was written and removed at its new key since.
 - Guards may push a method past the size that the JVM compiles.
 
 ## Access, half-closed HTTP and Meridian's releases, before 0.7.0
@@ -43,7 +42,6 @@ No tuple was lost or delivered twice. Restores into other counts of partitions h
 **Not shown.**
 
 - In a tier that lagged for 20 s, a timer did slip to the next run, but `await` never reported a finish before it, in four timings. It asks again as it waits, and each question gets a later run. A timer that is due within a message's delay, or 1% of one such wait, of an `await` may still be missed.
-- "Retry all" writes a parked write anew, over whatever was confirmed since. The manual says so, and the list of parked tasks does not show that the row has changed again.
 - Before finalize, a deploy does not notice a new method of `Out` that is called through the program's own subinterface. No task can get such an object from the runtime.
 - Kafka's connectors of both releases were only compared by reading. 0.6.0 passes over the new records in `GROUP.progress`.
 
@@ -52,7 +50,7 @@ No tuple was lost or delivered twice. Restores into other counts of partitions h
 None of these has been shown on real processes.
 
 - **Kafka.** A group's offsets are still read from a coordinator that may be deposed, and a topic's settings from any broker. A broker that is in sync, but that the client cannot reach, holds up starts and verdicts. A reader that dies before it sets a bad record aside has its repeat judged by a newer map.
-- **Takes.** Java takes were 6 to 51% slower than on 0.6.0 in three pairs of runs at a load of 80 to 105; measure them on idle cores. A backup that is made during keyed takes lists delivered tuples as in doubt.
+- **Takes.** Java takes were 6 to 51% slower than on 0.6.0 in three pairs of runs at a load of 80 to 105; measure them on idle cores.
 - **Meridian.** A map that is released again costs a lookup by id about 11% more, and a table with bearings four times as much. Any new code that walks edges must leave out made-up vertices.
 - **Clocks.** Above nine nodes only a node's partners are asked for the time, and most of those may be fast.
 - **Tests.** Since level 4 went, `WritePlansTest` and `ZeroRowsTest` no longer cover the repeat of a write without a plan. `ClusterCommandTest.aReleaseThatHasFailed…` failed twice on a busy machine; one was before it was rewritten, and the other was not traced.

@@ -29,6 +29,12 @@ public enum FormatChange {
   /** A service that lags leaves a call in its space, which one that keeps up removes. */
   CALLS_OF_LAGGING_SERVICES(8),
 
+  /** A backup asks which of the keyed takes in its snapshot have been confirmed since. */
+  FATES_OF_TAKES(8),
+
+  /** A deploy has the new keys of rows in doubt watched for removals. */
+  EXPECTED_ROWS(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

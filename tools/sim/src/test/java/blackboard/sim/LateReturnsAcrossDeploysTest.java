@@ -125,6 +125,33 @@ class LateReturnsAcrossDeploysTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aReturnUndoesNoRemovalAtARowsNewKey(boolean inRuns) {
+    begin(inRuns);
+    takeAndFallSilent(ids().mapToObj(User::new).toList());
+    script.await(upgrade(new Shifted(inRuns, SHIFT)));
+    AsyncSpace space = open();
+    script.await(space.write(new User(FIRST)));
+    script.await(space.remove(Match.of(User.class).at(FIRST + SHIFT), 0));
+
+    assertThat(script.await(space.resolveInDoubt(Optional.empty(), false)))
+        .isEqualTo(new InDoubt.Resolved(COUNT - 1, 1));
+    assertThat(script.await(space.readAll(Match.of(User.class)))).doesNotContain(new User(FIRST));
+  }
+
+  /** Expected to fail: only a row's last move is watched. */
+  @Test
+  void knownIssueARowThatHasMovedTwiceUndoesARemovalInBetween() {
+    begin(false);
+    takeAndFallSilent(List.of(new User(FIRST)));
+    script.await(upgrade(new Shifted(false, SHIFT)));
+    script.await(open().remove(Match.of(User.class).at(FIRST + SHIFT), 0));
+    script.await(upgrade(new Shifted(false, 2 * SHIFT)));
+
+    assertThat(script.await(open().resolveInDoubt(Optional.empty(), false)).count()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anOperatorsReturnBringsABagsTupleToItsNewKey(boolean inRuns) {
     begin(inRuns);
     takeAndFallSilent(ids().mapToObj(Job::new).toList());

@@ -10,6 +10,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Completion;
 import blackboard.client.Match;
+import blackboard.client.streams.Appender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A call that changes several partitions is refused only if it has changed none. */
 class RefusedCallsTest {
   private static final int KEYS = 24;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   record Job(long key) {}
 
@@ -44,6 +46,7 @@ class RefusedCallsTest {
   enum Verb {
     WRITE,
     KEYED_WRITE,
+    APPEND,
     COMPLETE,
     RELEASE,
     DISCARD_PARKED,
@@ -65,7 +68,7 @@ class RefusedCallsTest {
       List<SimNode> down = List.of(nodes.get(i), nodes.get((i + 1 + i % 2) % nodes.size()));
       down.forEach(SimNode::kill);
       script.runFor(3 * SECONDS);
-      CompletableFuture<?> outcome = call.apply(script.space.within(Duration.ofSeconds(2)));
+      CompletableFuture<?> outcome = call.apply(script.space.within(TIMEOUT));
       script.await(outcome.handle((_, _) -> true));
       down.forEach(SimNode::start);
       script.rest();
@@ -86,6 +89,12 @@ class RefusedCallsTest {
     return switch (verb) {
       case WRITE -> space -> space.write(jobs);
       case KEYED_WRITE -> space -> space.once("write " + round).write(jobs);
+      case APPEND -> {
+        AsyncSpace hasty = script.space.within(TIMEOUT);
+        Appender.Batch batch = script.await(Appender.open(hasty, "log " + round)).batch(0, KEYS);
+        jobs.forEach(it -> batch.add(it.key(), _ -> it));
+        yield _ -> batch.save();
+      }
       case COMPLETE -> {
         var all = lease(jobs).stream().map(it -> new Completion(it, List.of())).toList();
         yield space -> space.complete(all);

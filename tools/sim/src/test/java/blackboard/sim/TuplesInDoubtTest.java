@@ -97,6 +97,21 @@ class TuplesInDoubtTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupLeavesOutAKeyedTakeThatIsConfirmedJustAfterItsSnapshot(boolean inRuns) {
+    begin(inRuns, true);
+    List<Handover<?>> held = holdAll(ONE_OF_EACH);
+    var file = new ByteArrayOutputStream();
+    var saved = Backup.save(script.clients.operator(), "test", file);
+    script.runFor(SECONDS);
+    held.get(0).keep(1);
+    held.get(1).keep(1);
+    script.await(saved);
+
+    assertThat(listed(restore(file, 3))).containsExactly(ONE_OF_EACH.get(2));
+  }
+
+  @ParameterizedTest
   @MethodSource("kinds")
   void aReturnUndoesNoWriteAndNoRemovalAndLeavesSuchRowsListed(boolean inRuns, boolean keyed) {
     begin(inRuns, keyed);
@@ -309,8 +324,12 @@ class TuplesInDoubtTest {
 
   private AsyncSpace copy(int partitions) {
     var file = new ByteArrayOutputStream();
+    script.await(Backup.save(script.clients.operator(), "test", file));
+    return restore(file, partitions);
+  }
+
+  private AsyncSpace restore(ByteArrayOutputStream file, int partitions) {
     var client = script.clients.operator();
-    script.await(Backup.save(client, "test", file));
     String name = "copy" + partitions;
     script.await(
         Restore.from(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.context.ClientSettings;
@@ -261,6 +262,21 @@ class UnfinishedUpgradesTest {
     script.cluster.node(2).cannotLoad = new Plain(2)::equals;
     assertThat(refusalOf(new Plain(2))).contains("node 2 cannot load it");
     assertThat(spec().revision()).isEqualTo(1);
+  }
+
+  @Test
+  void aDeployThatFailsAfterTheSpaceHasGoneBackDoesNotClaimToHaveChangedNothing() {
+    start(3, false);
+    assertFires(1, all());
+    var deploying = deploying(script.clients.operator(), 2);
+    script.world.timeline().runUntil(() -> spec().isHeld(), 10 * SECONDS);
+    script.cluster.nodes().forEach(node -> node.cannotLoad = new Adding(false, 2)::equals);
+    script.await(deploying);
+    script.runFor(3 * SECONDS);
+
+    assertThat(Depot.failureOf(script, deploying(script.clients.operator(), 9)))
+        .isInstanceOf(Unknown.class)
+        .hasMessageContainingAll("has gone back", "would get another row");
   }
 
   @Test

@@ -6,6 +6,7 @@ import blackboard.client.context.ClientContext;
 import blackboard.client.context.KeepAlive;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
@@ -97,6 +98,8 @@ public final class Export<T> {
   public static CompletableFuture<?> ofDoubts(
       OpenSpace open, long version, Reader<Content> reader) {
     long millis = open.client.settings.timeoutMillis();
+    var underWay = new TakesUnderWay(open.partitions);
+    boolean asks = open.client.level().has(FormatChange.FATES_OF_TAKES);
     Pages<Content> pages =
         (partition, after) ->
             open.partitions
@@ -105,7 +108,12 @@ public final class Export<T> {
                     new Request.ExportDoubts(version, after),
                     Reply.Exported.class,
                     millis)
-                .thenApply(Page::of);
+                .thenCompose(page ->
+                    asks
+                        ? underWay
+                            .withoutDelivered(partition, page.contents())
+                            .thenApply(left -> new Page<>(left, page.next()))
+                        : completedFuture(Page.of(page)));
     return new Export<>(open, pages, reader).run();
   }
 

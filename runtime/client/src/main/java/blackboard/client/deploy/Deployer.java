@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Internal;
 import blackboard.client.backup.Export;
 import blackboard.client.context.ClientContext;
@@ -341,7 +342,15 @@ public final class Deployer {
                         .commit(old)))
         .thenCompose(back -> {
           hasGoneBack = true;
-          return to(client, back, jar, next, terms);
+          return to(client, back, jar, next, terms)
+              .exceptionallyCompose(failure ->
+                  failedFuture(
+                      Futures.cause(failure) instanceof Refused refused
+                          ? new Unknown(
+                              refused.reason(),
+                              "%s has gone back to the program that it ran, and yours was refused: %s"
+                                  .formatted(old.name(), refused.getMessage()))
+                          : failure));
         });
   }
 
@@ -425,6 +434,7 @@ public final class Deployer {
         .thenCompose(
             _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
         .thenCompose(_ -> expiries.onHeld(open, held.revision(), since))
+        .thenCompose(_ -> new MovingDoubts(open, present, next).expect(change.doubtedTypes()))
         .thenCompose(_ -> mergeRoom.reserve(client, held, this::taskGrowths))
         // Only the control group can end a sealed hold, so that must be there just before.
         .thenCompose(_ -> client.currentMap())

@@ -18,6 +18,7 @@ import blackboard.wire.space.DoubtId;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -185,13 +186,7 @@ public final class Resolving {
    * a call that is repeated after a failure in between stores it once.
    */
   private CompletableFuture<Boolean> rehome(int from, Reply.Moved moved) {
-    Key session =
-        new CallContent("rehome")
-            .add(from)
-            .add(moved.id().take())
-            .add(moved.id().index())
-            .add(moved.tuple())
-            .finish();
+    Key session = sessionOfMove(from, moved.id(), moved.tuple());
     return Futures.either(
         parts.send(
             () ->
@@ -210,5 +205,10 @@ public final class Resolving {
           obstacle = Optional.ofNullable(Futures.cause(failure).getMessage());
           return completedFuture(false);
         });
+  }
+
+  /** The session under which a listed tuple is stored at its new key. */
+  public static Key sessionOfMove(int from, DoubtId id, Tuple tuple) {
+    return new CallContent("rehome").add(from).add(id.take()).add(id.index()).add(tuple).finish();
   }
 }

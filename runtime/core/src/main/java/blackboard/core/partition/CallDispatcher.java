@@ -51,6 +51,7 @@ final class CallDispatcher {
           outgoing.answerIfLeading(caller, report.inspection().parked(list));
       case Request.ListDoubts list ->
           outgoing.answerIfLeading(caller, report.inspection().doubts(list));
+      case Request.GetFates(var takes) -> outgoing.answerIfLeading(caller, calls.fatesOf(takes));
       case Request.GetStats() -> outgoing.answer(caller, report.stats(busyNanos.getAsLong()));
       case Request.AskRoom(long triggers) -> {
         // It is only advice, so it need not wait for a commit.

@@ -74,6 +74,10 @@ public record DoubtList(Store store) {
     return entries;
   }
 
+  boolean hasAnyOf(long take) {
+    return store.firstAt(Trees.META, Trees.META_DOUBTS, take, 0) != null;
+  }
+
   void forEach(Consumer<Entry> action) {
     store.scan(
         Trees.META,
@@ -117,7 +121,7 @@ public record DoubtList(Store store) {
     store.remove(Trees.META, Trees.META_DOUBTS, entry.id.take(), entry.id.index());
     addToCount(-1);
     Vacancies.drop(store, doubt.type(), doubt.tuple().position(), entry.id.take());
-    if (store.firstAt(Trees.META, Trees.META_DOUBTS, entry.id.take(), 0) == null) {
+    if (!hasAnyOf(entry.id.take())) {
       sessions.unpin(doubt.take().session(), doubt.take().sequence());
     }
   }

@@ -6,11 +6,13 @@ import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
 import blackboard.core.verbs.DoubtList.Entry;
 import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.Schema;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.DoubtId;
 import blackboard.wire.space.Key;
@@ -47,6 +49,14 @@ record DoubtVerbs(
    * reply, since the tuple stays listed for good if its client dies just then.
    */
   private static final long RECEIPT_ROW = 0;
+
+  /**
+   * In the same session, whose request has number 1: the number of the note at a row's new key, if
+   * its deploy left one.
+   */
+  private static final long EXPECTED_ROW = 2;
+
+  private static final Codec<Long> NUMBERS = Codec.of(Long.class);
 
   /** For a handover whose taker has fallen silent. Its reply is pinned, so it is there. */
   void lapsed(long handover, Handovers.Stored stored, Schema schema) {
@@ -252,6 +262,7 @@ record DoubtVerbs(
     var place = new Position(parcel.key(), parcel.row());
     if (!Search.type(engine.schema(), parcel.type()).isBag()) {
       requireVacant(parcel, engine);
+      endExpecting(receipt, parcel.type(), place);
     } else if (new ReturnOrder(context, engine.schema())
         .anyAwayFrom(new ReturnOrder.MergedRow(parcel.type(), place))) {
       throw behindNewer();
@@ -261,6 +272,34 @@ record DoubtVerbs(
         .make(context, engine);
     sessions.keep(receipt, RECEIPT_ROW, new byte[0], Timings.KEEP_FOR_GOOD_MILLIS);
     return new Ready(editor.saved());
+  }
+
+  Outcome expect(Request.ExpectRows expected, Schema schema) {
+    if (expected.rows().stream()
+        .anyMatch(it -> Search.storedType(schema, it.type()).kind().isBag())) {
+      throw Refusal.invalid("only a table's rows can be expected");
+    }
+    for (Request.ExpectedRow row : expected.rows()) {
+      // A row in doubt may have its own note there.
+      long number =
+          Vacancies.numberAt(context.store, row.type(), row.position())
+              .orElseGet(context::newNumber);
+      Vacancies.keep(context.store, row.type(), row.position(), number);
+      sessions.keep(
+          row.session(), EXPECTED_ROW, NUMBERS.encode(number), Timings.KEEP_FOR_GOOD_MILLIS);
+    }
+    return new Ready(editor.saved());
+  }
+
+  private void endExpecting(Key session, int type, Position place) {
+    byte[] note = sessions.find(session, EXPECTED_ROW);
+    if (note != null && !Vacancies.isLeftBy(context.store, type, place, NUMBERS.decode(note))) {
+      throw new Refusal(
+          Reply.Why.CONFLICT,
+          "a deploy has changed its key, and that row has been removed since; write what should be"
+              + " there, and discard it");
+    }
+    sessions.forget(session, EXPECTED_ROW);
   }
 
   private void requireVacant(Parcel row, Engine engine) {

@@ -1,9 +1,9 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;

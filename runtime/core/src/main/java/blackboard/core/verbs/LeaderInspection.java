@@ -111,11 +111,10 @@ public record LeaderInspection(
             return tuple != null && adds.test(task(type, Search.position(row), tuple, why));
           });
       var writes = new ParkedWrites(context.store);
-      writes
-          .scan(
-              type,
-              after.map(it -> it.row() + 1).orElse(0L),
-              it -> adds.test(task(type, it.position(), it.row().bytes(), writes.why(it))));
+      writes.scan(
+          type,
+          after.map(it -> it.row() + 1).orElse(0L),
+          it -> adds.test(task(type, it.position(), it.row().bytes(), writes.why(it))));
     }
     return new Reply.ParkedTasks(tasks, Tuples.parkedCount(context.store));
   }

@@ -67,7 +67,7 @@ final class ProgramNeeds {
       case Request.RemoveUpTo it -> allows(limit, it.removal(), schema);
       case Request.Unpark it -> !it.drop();
       case Request.Take _, Request.Drain _, Request.Resolve _, Request.Rehome _ -> false;
-      case Request.Disown _ -> false;
+      case Request.Disown _, Request.ExpectRows _ -> false;
       case Request.ConfirmSome _ -> true;
       // Whoever took tuples before a deploy brought the limit must be able to settle them.
       case Request.Complete it ->

@@ -188,6 +188,12 @@ final class Sessions {
     return replyLog.nextRow();
   }
 
+  /** The reply that repeats under an idempotency key get. */
+  @Nullable Reply sharedReply(Key session, long sequence) {
+    ReplyLog.Entry logged = replyLog.find(new RequestId(session, sequence, 0, 0));
+    return logged == null ? null : Outgoing.REPLIES.decode(logged.reply());
+  }
+
   /**
    * Changes the reply that repeats under an idempotency key get, if there still is one. It keeps
    * its row, so that many changes take no more room than none.

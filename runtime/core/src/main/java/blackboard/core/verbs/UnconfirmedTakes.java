@@ -79,6 +79,21 @@ final class UnconfirmedTakes {
     return open != null && type.test(open.type) ? doubtsOf(store, take.number()) : List.of();
   }
 
+  Reply fatesOf(List<TakeId> takes) {
+    var open = new ArrayList<TakeId>();
+    var delivered = new ArrayList<TakenTuples>();
+    for (TakeId take : takes) {
+      if (find(store, take.number()) != null) {
+        open.add(take);
+      } else if (!new DoubtList(store).hasAnyOf(take.number())
+          && sessions.sharedReply(take.session(), take.sequence()) instanceof Reply.Delivered it
+          && it.unconfirmed().equals(Optional.of(take))) {
+        delivered.add(TakenTuples.of(take, it.taken().tuples()));
+      }
+    }
+    return new Reply.Fates(open, delivered);
+  }
+
   long dueMillis() {
     return dueMillis;
   }

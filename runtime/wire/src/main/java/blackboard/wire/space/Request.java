@@ -236,6 +236,21 @@ public sealed interface Request {
   @Since(7)
   record Rehome(RequestId id, Tuple tuple) implements Change {}
 
+  /**
+   * Says where a deploy is about to put some tables' rows that are in doubt. A {@link Rehome} is
+   * refused if its row is removed from now on. Gets {@link Reply.Saved}.
+   */
+  @Since(8)
+  record ExpectRows(RequestId id, List<ExpectedRow> rows) implements Change {}
+
+  /** One such row, with the session that its {@link Rehome} will have. */
+  @Since(8)
+  record ExpectedRow(Key session, int type, Position position) {}
+
+  /** To the leader: what has become of some keyed takes. Gets {@link Reply.Fates}. */
+  @Since(8)
+  record GetFates(List<TakeId> takes) implements Request {}
+
   /** To the leader: the tuples in doubt from an id on. Gets {@link Reply.Doubts}. */
   @Since(7)
   record ListDoubts(DoubtId first, int most) implements Request {}

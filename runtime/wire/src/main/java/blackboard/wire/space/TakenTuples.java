@@ -9,11 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/**
- * Some tuples of a keyed take, named by digests of their bytes. A restore into another count of
- * partitions parts the take's reply from its tuples in doubt, and clients then tell each of the
- * other.
- */
+/** Some tuples of a keyed take, named by digests of their bytes. */
 @Since(8)
 public record TakenTuples(TakeId take, long[] digests) {
   public static TakenTuples of(TakeId take, List<byte[]> tuples) {

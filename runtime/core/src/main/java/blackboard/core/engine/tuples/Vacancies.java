@@ -1,11 +1,11 @@
 package blackboard.core.engine.tuples;
 
-import java.util.OptionalLong;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Timings;
+import java.util.OptionalLong;
 
 /**
  * The rows of tables whose takers fell silent, and that nobody has removed since. Only these may
@@ -48,7 +48,7 @@ public final class Vacancies {
     return numberAt(store, type, at).equals(OptionalLong.of(handover));
   }
 
-  static OptionalLong numberAt(Store store, int type, Position at) {
+  public static OptionalLong numberAt(Store store, int type, Position at) {
     byte[] row = store.get(Trees.SESSIONS, high(type, at.key().high()), at.key().low(), at.row());
     if (row == null) {
       return OptionalLong.empty();
