@@ -361,6 +361,19 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "The newest speeds were measured over 15 minutes ago." }
 
+  - name: a profile that the service's token does not name
+    interval: 1m
+    input_series:
+      - series: meridian_unreadable_spaces{instance="a"}
+        values: 0 1 1
+    alert_rule_test:
+      - { alertname: MeridianSpaceUnreadable, eval_time: 1m, exp_alerts: [] }
+      - alertname: MeridianSpaceUnreadable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a cannot open a map or the timetables; /v1/status says why." }
+
   - name: a map that has lost data
     interval: 1m
     input_series:
@@ -372,7 +385,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "Lookups are refused after a loss of data. Run 'meridian load --replace'." }
+            exp_annotations: { summary: "Lookups are refused after a loss of data. Run 'meridian load --replace' with the map's file, or with --gtfs and every timetable." }
 
   - name: a service that stays cold
     interval: 1m

@@ -31,11 +31,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no map, or its cache is still cold."
 
+      - alert: MeridianSpaceUnreadable
+        expr: meridian_unreadable_spaces > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot open a map or the timetables; /v1/status says why."
+
       - alert: MeridianNeedsRebuild
         expr: max by (job) (meridian_needs_rebuild) == 1
         labels: { severity: critical }
         annotations:
-          summary: "Lookups are refused after a loss of data. Run 'meridian load --replace'."
+          summary: "Lookups are refused after a loss of data. Run 'meridian load --replace' with the map's file, or with --gtfs and every timetable."
 
       - alert: MeridianLookupsSlow
         expr: histogram_quantile(0.99, rate(meridian_http_request_seconds_bucket{route=~"/v1/route|/route/v1/.+"}[5m])) > 1

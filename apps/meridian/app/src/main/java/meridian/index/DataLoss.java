@@ -58,7 +58,7 @@ public final class DataLoss {
       if (tuple instanceof Change change && !isLive(view, change.cell())) {
         throw new BlackboardException.Refused(
             BlackboardException.Reason.UNAVAILABLE,
-            "this part of the map takes no traffic, because a loss of data was accepted; 'meridian load --replace' builds it again");
+            "this part of the map takes no traffic, because a loss of data was accepted; 'meridian load --replace FILE' builds it again from its file");
       }
     }
   }

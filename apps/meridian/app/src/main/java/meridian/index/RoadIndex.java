@@ -747,10 +747,15 @@ public final class RoadIndex {
   /** A change that has failed, or was lost, would make answers wrong without a sign. */
   public void refuseIfDamaged() {
     refuseIfDamaged(tables.parkedCount());
+    refuseAfterLoss();
+  }
+
+  /** For a reader of the map alone, which no failed task changes. */
+  public void refuseAfterLoss() {
     if (tables.mayHaveLostData()) {
       throw new BlackboardException.Refused(
           BlackboardException.Reason.UNAVAILABLE,
-          "the index may be wrong, because a loss of data was accepted since it was built, or its rebuild has not finished; 'meridian load --replace' builds it again, with the traffic that is left");
+          "the index may be wrong, because a loss of data was accepted since it was built, or its rebuild has not finished; 'meridian load --replace FILE' builds it again from its file, with the traffic that is left");
     }
   }
 
@@ -758,7 +763,7 @@ public final class RoadIndex {
     if (parked > 0) {
       throw new BlackboardException.Refused(
           BlackboardException.Reason.UNAVAILABLE,
-          "the index is not up to date, because tasks have failed; 'blackboard parked' says why, and 'meridian load --replace' builds it again");
+          "the index is not up to date, because tasks have failed; 'blackboard parked' says why, and 'meridian load --replace FILE' builds it again from its file");
     }
   }
 

@@ -191,9 +191,8 @@ final class Profiles implements AutoCloseable {
     }
     long start = System.nanoTime();
     while (link.trouble().isPresent()) {
-      if (System.nanoTime() - start > OPENING.toNanos()) {
-        throw HttpError.unavailable(
-            "the profile " + row.name() + " cannot be reached: " + link.trouble().orElse(""));
+      if (link.refusal().isPresent() || System.nanoTime() - start > OPENING.toNanos()) {
+        throw HttpError.unavailable(unreachable(row.name(), link.trouble().orElse("")));
       }
       LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
     }
@@ -340,11 +339,21 @@ final class Profiles implements AutoCloseable {
     return all;
   }
 
+  /** In all the maps' spaces. */
   long failedTasks() {
-    return links.values().stream()
-        .filter(link -> link.trouble().isEmpty())
-        .mapToLong(link -> link.latest().parked())
-        .sum();
+    return allLinks().mapToLong(SpaceLink::failedTasks).sum();
+  }
+
+  /** Why this service cannot judge traffic, which every profile that drives has a say in. */
+  Optional<String> refusalOfFeed() {
+    return links.entrySet().stream()
+        .filter(it -> it.getValue().isFollower())
+        .flatMap(it -> it.getValue().refusal().map(why -> unreachable(it.getKey(), why)).stream())
+        .findFirst();
+  }
+
+  private static String unreachable(String profile, String why) {
+    return "the profile " + profile + " cannot be reached: " + why;
   }
 
   /** The car's link, and those of all the profiles. */

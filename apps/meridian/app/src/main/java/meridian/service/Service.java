@@ -310,14 +310,20 @@ public final class Service implements AutoCloseable {
     return routes.allowing(options.origins());
   }
 
-  /** What is said of the timetables, if they are all that is loaded. */
-  private Optional<Map<String, Object>> timetablesAlone() {
-    return link.hasNoSpace() ? transit.status() : Optional.empty();
+  private boolean servesTimetablesAlone() {
+    return link.hasNoSpace() && transit.isServing();
   }
 
   private CompletableFuture<Response> status() {
-    return timetablesAlone()
-        .map(it -> Response.json(Map.of("run", it.getOrDefault("run", 0), "transit", it)).now())
+    return transit
+        .status()
+        .filter(_ -> link.hasNoSpace())
+        .map(it -> {
+          Map<String, Object> status = new LinkedHashMap<>(it);
+          status.keySet().retainAll(List.of("run", "failed_tasks", "needs_rebuild"));
+          status.put("transit", it);
+          return Response.json(status).now();
+        })
         .orElseGet(() -> link.latest().compute(this::status));
   }
 
@@ -355,12 +361,16 @@ public final class Service implements AutoCloseable {
   }
 
   private CompletableFuture<Response> ready() {
-    if (timetablesAlone().isPresent()) {
+    if (servesTimetablesAlone()) {
       return Response.json(Map.of("ready", true)).now();
     }
     if (!link.isWarm()) {
       throw HttpError.unavailable(
           link.trouble().orElse("no graph is loaded, or the cache is still warming up"));
+    }
+    Optional<String> refusal = link.profiles.refusalOfFeed();
+    if (refusal.isPresent()) {
+      throw HttpError.unavailable(refusal.get());
     }
     // It fails if the service could not even answer from its cache.
     var _ = link.mirror().latest();
@@ -388,7 +398,9 @@ public final class Service implements AutoCloseable {
     metrics.gauge(
         "meridian_ready",
         "1 once the cache is warm.",
-        link.isWarm() || timetablesAlone().isPresent() ? 1 : 0);
+        (link.isWarm() && link.profiles.refusalOfFeed().isEmpty()) || servesTimetablesAlone()
+            ? 1
+            : 0);
     for (Use use : List.of(Use.TUPLES, Use.PINS, Use.REPLIES)) {
       metrics.gauge(
           "meridian_memory_bytes",
@@ -422,18 +434,26 @@ public final class Service implements AutoCloseable {
       MirrorView view = link.latest();
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
       metrics.gauge(
-          "meridian_failed_tasks",
-          "Tasks that failed, at that run.",
-          view.parked() + link.profiles.failedTasks());
-      metrics.gauge(
           "meridian_followed_partitions",
           "Partitions that push each run to this service.",
           link.mirror().followedPartitionCount());
     }
     metrics.gauge(
+        "meridian_failed_tasks",
+        "Tasks that have failed, in the spaces of the maps and the timetables.",
+        link.profiles.failedTasks() + transit.health().failedTasks());
+    metrics.gauge(
+        "meridian_unreadable_spaces",
+        "Maps and timetables that are loaded, and that this service cannot open.",
+        link.profiles.allLinks().filter(it -> it.refusal().isPresent()).count()
+            + transit.refusal().stream().count());
+    metrics.gauge(
         "meridian_needs_rebuild",
         "1 while lookups are refused after an accepted loss of data.",
-        link.profiles.allLinks().anyMatch(SpaceLink::needsRebuild) ? 1 : 0);
+        link.profiles.allLinks().anyMatch(SpaceLink::needsRebuild)
+                || transit.health().needsRebuild()
+            ? 1
+            : 0);
     return metrics.response();
   }
 

@@ -126,6 +126,7 @@ final class SpaceLink implements AutoCloseable {
 
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean hasNoSpace;
+  private volatile boolean isRefused;
   private volatile boolean isFilled;
   private volatile boolean warm;
   private volatile boolean needsRebuild;
@@ -335,9 +336,19 @@ final class SpaceLink implements AutoCloseable {
           mirror.resize(cacheBytes());
         }
       }
+      isRefused = false;
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));
+      isRefused |= needsOperator(e);
     }
+  }
+
+  /** Whether a failure to open a space will last, as for a token that does not name it. */
+  static boolean needsOperator(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof BadInputException
+        || (cause instanceof BlackboardException it
+            && it.reason() == BlackboardException.Reason.FORBIDDEN);
   }
 
   /** A loss may take a release back, and all that is held by a map's number goes with it. */
@@ -514,9 +525,24 @@ final class SpaceLink implements AutoCloseable {
     return needsRebuild;
   }
 
+  /** It is 0 while no space is open. */
+  long failedTasks() {
+    Open now = open;
+    try {
+      return now == null ? 0 : now.mirror().latest().parked();
+    } catch (BlackboardException _) {
+      return 0; // The space is gone, and the next refresh lets go of it.
+    }
+  }
+
   /** Why it has no space to serve, if so. */
   Optional<String> trouble() {
     return open == null ? Optional.of(trouble) : Optional.empty();
+  }
+
+  /** The same, if the space exists and an operator has to mend that. */
+  Optional<String> refusal() {
+    return trouble().filter(_ -> isRefused && !hasNoSpace);
   }
 
   boolean hasNoSpace() {

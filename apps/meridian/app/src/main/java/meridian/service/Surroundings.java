@@ -24,6 +24,7 @@ record Surroundings(Live live, Footways footways, Optional<MirrorView> roads) {
     if (roads.get(Catalog.class, Catalog.KEY) == null) return withoutMap(live);
     MirrorView view = paths.orElse(roads);
     RoadIndex map = RoadIndex.of(view);
+    map.refuseAfterLoss();
     // An accepted loss may take a release back, whose number another map then gets.
     Object ground =
         List.of(view.space().id(), view.space().lossesBefore(view.version()), map.catalog().map());

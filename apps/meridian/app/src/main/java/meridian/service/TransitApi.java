@@ -1,8 +1,6 @@
 package meridian.service;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.MirrorView;
-import blackboard.client.Saved;
 import blackboard.web.HttpCall;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
@@ -31,6 +29,7 @@ import meridian.transit.gtfs.RealtimeMessage;
 import meridian.transit.gtfs.RealtimeMessage.Rejection;
 import meridian.transit.network.Live;
 import meridian.transit.network.Part;
+import meridian.transit.store.TransitHealth;
 import meridian.transit.store.TransitSpace;
 import meridian.transit.street.Tiles;
 
@@ -45,7 +44,7 @@ final class TransitApi implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** A message that has been checked against one run. */
-  private record Checked(List<Message.Entity> entities, List<Rejection> rejected, boolean allFit) {}
+  private record Checked(List<Message.Entity> entities, List<Rejection> rejected) {}
 
   private final SpaceLink roads;
   private final TransitLink link;
@@ -54,6 +53,7 @@ final class TransitApi implements AutoCloseable {
   private final Tiles tiles = new Tiles();
   private final LongAdder journeyCount = new LongAdder();
   private final LongAdder reportCount = new LongAdder();
+  private volatile long lastMessageMillis;
 
   TransitApi(SpaceLink roads, TransitLink link, int threads) {
     this.roads = roads;
@@ -121,6 +121,9 @@ final class TransitApi implements AutoCloseable {
   private CompletableFuture<Response> search(
       HttpCall call, Live live, Optional<MirrorView> due, Function<Surroundings, Response> body) {
     if (call.isGivenUp()) throw HttpError.unavailable("the client hung up");
+    Optional<String> refusal = roads.refusal();
+    if (refusal.isPresent())
+      throw HttpError.unavailable("the map cannot be read: " + refusal.get());
     if (roads.trouble().isPresent()) return body.apply(Surroundings.withoutMap(live)).now();
     MirrorView latest = roads.mirror().latest();
     CompletableFuture<Optional<Profiles.Member>> foot = roads.profiles.foot(latest);
@@ -166,42 +169,44 @@ final class TransitApi implements AutoCloseable {
                 .thenApplyAsync(
                     _ -> RealtimeMessage.parse(call.body(), roads.clock.epochMillis() / 1000),
                     writes)
-                .thenCompose(message -> post(call, message, feed, ttl, true)));
+                .thenCompose(message ->
+                    link.atLastFinished(call, PATIENCE)
+                        .thenComposeAsync(at -> post(call, message, feed, ttl, at, false), writes))
+                .thenApply(this::receipt));
   }
 
-  /** What does not fit the newest run that is here may fit one that has just been loaded. */
-  private CompletableFuture<Response> post(
-      HttpCall call, RealtimeMessage message, String feed, int ttl, boolean isFirstTry) {
-    boolean stale = isFirstTry && link.latest().isPresent();
-    return link.at(call, new Freshness(stale, OptionalLong.empty(), PATIENCE))
-        .thenComposeAsync(
-            served -> {
-              List<Part> parts = partsFor(call, feed, served.live());
-              if (stale && parts.isEmpty()) return post(call, message, feed, ttl, false);
-              if (parts.isEmpty()) {
-                throw new HttpError(
-                    404,
-                    "unknown_timetable",
-                    "unknown timetable " + Numbers.shown(call.query("timetable").orElse("")));
-              }
-              Checked checked = check(message, served.live(), parts);
-              if (stale && !checked.allFit()) return post(call, message, feed, ttl, false);
-
-              if (!checked.entities().isEmpty() && served.source().isFull()) {
-                throw RefusalFields.noRoom(
-                    "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl");
-              }
-              var tuple =
-                  new Message(
-                      TransitSpace.hash(feed),
-                      message.isFull(),
-                      roads.clock.epochMillis(),
-                      ttl,
-                      checked.entities());
-              return save(call, served.source().space.async(), tuple)
-                  .thenApply(saved -> receipt(saved, checked));
-            },
-            writes);
+  private CompletableFuture<MessageWriter.Reply> post(
+      HttpCall call,
+      RealtimeMessage message,
+      String feed,
+      int ttl,
+      TransitLink.Served served,
+      boolean isFresh) {
+    var writer = new MessageWriter(call, served.source().space);
+    List<Part> parts = partsFor(call, feed, served.live());
+    if (parts.isEmpty()) {
+      String name = Numbers.shown(call.query("timetable").orElse(""));
+      return writer.refuse(new HttpError(404, "unknown_timetable", "unknown timetable " + name));
+    }
+    Checked checked = check(message, served.live(), parts);
+    // It may cancel a trip that was added by a message whose run has not finished.
+    if (!isFresh && checked.rejected().size() > message.unreadable().size()) {
+      return link.at(call, new Freshness(false, OptionalLong.empty(), PATIENCE))
+          .thenComposeAsync(fresh -> post(call, message, feed, ttl, fresh, true), writes);
+    }
+    if (!checked.entities().isEmpty() && served.source().isFull()) {
+      return writer.refuse(
+          RefusalFields.noRoom(
+              "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl"));
+    }
+    var tuple =
+        new Message(
+            TransitSpace.hash(feed),
+            message.isFull(),
+            roads.clock.epochMillis(),
+            ttl,
+            checked.entities());
+    return writer.save(tuple, checked.rejected(), served.live().run);
   }
 
   /** The timetables in which to look for a message's ids. */
@@ -228,42 +233,46 @@ final class TransitApi implements AutoCloseable {
       int use = message.isFull() ? uses.merge(update.entity(), 1, Integer::sum) : 1;
       entities.add(new Message.Entity(TransitSpace.hash(use + " " + update.entity()), report));
     }
-    return new Checked(entities, rejected, rejected.size() == message.unreadable().size());
+    return new Checked(entities, rejected);
   }
 
-  private static CompletableFuture<Saved> save(HttpCall call, AsyncSpace space, Message message) {
-    AsyncSpace timely = space.checking(call::requireTimely).until(call::isGivenUp, call::isInDoubt);
-    List<Record> tuples = List.of(message);
-    return call.idempotencyKey()
-        .map(key -> timely.once(key).writeMoreFrom(tuples, new TimedWrites.Request(call, tuples)))
-        .orElseGet(() -> timely.write(tuples));
-  }
-
-  private Response receipt(Saved saved, Checked checked) {
-    reportCount.add(checked.entities().size());
-    Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", saved.version()));
-    reply.put("accepted", checked.entities().size());
-    reply.put("rejected", checked.rejected());
+  private Response receipt(MessageWriter.Reply reply) {
+    reportCount.add(reply.accepted());
+    lastMessageMillis = System.currentTimeMillis();
     return Response.json(reply);
   }
 
   /** What {@code /v1/status} says of the timetables, if there are any. */
   Optional<Map<String, Object>> status() {
-    return link.latest()
-        .map(live -> {
-          Map<String, Object> status = new LinkedHashMap<>(Map.of("run", live.run));
-          status.put("reports", live.reportCount);
-          status.put(
-              "timetables",
-              live.network.parts.stream()
-                  .map(part ->
-                      new Summary(
-                          part.name(),
-                          part.timetable.stops().size(),
-                          part.timetable.trips().size()))
-                  .toList());
-          return status;
-        });
+    Optional<Live> served = link.latest();
+    if (served.isEmpty() && link.refusal().isEmpty()) return Optional.empty();
+    Map<String, Object> status = new LinkedHashMap<>();
+    status.put("run", served.map(it -> it.run).orElse(0L));
+    status.put("failed_tasks", health().failedTasks());
+    status.put("needs_rebuild", health().needsRebuild());
+    status.put("reports", served.map(it -> it.reportCount).orElse(0));
+    status.put(
+        "timetables",
+        served.stream()
+            .flatMap(it -> it.network.parts.stream())
+            .map(part ->
+                new Summary(
+                    part.name(), part.timetable.stops().size(), part.timetable.trips().size()))
+            .toList());
+    link.refusal().ifPresent(it -> status.put("warning", it));
+    return Optional.of(status);
+  }
+
+  boolean isServing() {
+    return link.latest().isPresent();
+  }
+
+  TransitHealth health() {
+    return link.health();
+  }
+
+  Optional<String> refusal() {
+    return link.refusal();
   }
 
   record Summary(String name, int stops, int trips) {}
@@ -276,6 +285,12 @@ final class TransitApi implements AutoCloseable {
           metrics.gauge("meridian_trip_reports", "Real-time reports in force.", live.reportCount);
           metrics.gauge("meridian_transit_run", "The timetables' last run known here.", live.run);
         });
+    if (lastMessageMillis > 0) {
+      metrics.gauge(
+          "meridian_trip_updates_age_seconds",
+          "Since this service last saved a real-time message.",
+          (double) Math.max(0, System.currentTimeMillis() - lastMessageMillis) / 1000);
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.graph.BadInputException;
 import meridian.transit.network.Live;
+import meridian.transit.store.TransitHealth;
 import meridian.transit.store.TransitMirror;
 import meridian.transit.store.TransitSpace;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ final class TransitLink implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(TransitLink.class.getName());
 
   /** A run, and the mirror that it came from. */
-  record Served(TransitMirror source, Live live) {}
+  record Served(TransitMirror source, Live live, TransitHealth health) {}
 
   private record Waiter(Predicate<Served> isEnough, CompletableFuture<Served> served) {}
 
@@ -47,7 +49,8 @@ final class TransitLink implements AutoCloseable {
   private volatile @Nullable Served served;
   private volatile boolean isWanted;
   private volatile boolean closed;
-  private @Nullable TransitMirror open;
+  private volatile @Nullable TransitMirror open;
+  private volatile Optional<String> refusal = Optional.empty();
   private int lossCount;
   private String trouble = "";
 
@@ -73,6 +76,16 @@ final class TransitLink implements AutoCloseable {
     return !live.network.parts.isEmpty();
   }
 
+  TransitHealth health() {
+    TransitMirror now = open;
+    return now == null ? TransitHealth.SOUND : now.health();
+  }
+
+  /** Why this service cannot serve timetables that are loaded, if an operator has to mend that. */
+  Optional<String> refusal() {
+    return refusal;
+  }
+
   long cachedBytes() {
     Served now = served;
     return now == null ? 0 : now.source().sizeBytes();
@@ -96,8 +109,17 @@ final class TransitLink implements AutoCloseable {
         })
         .thenApply(now -> {
           if (!hasTimetable(now.live())) throw notLoaded();
+          now.health().requireSound(name);
           return now;
         });
+  }
+
+  /** A run that has every load which has returned. It waits for no run to end. */
+  CompletableFuture<Served> atLastFinished(HttpCall call, Duration patience) {
+    return await(call, _ -> true, patience)
+        .thenCompose(now -> now.source().space.async().latestVersion(0, Duration.ZERO))
+        .thenCompose(
+            last -> at(call, new Freshness(true, OptionalLong.of(last.version()), patience)));
   }
 
   private HttpError notLoaded() {
@@ -151,9 +173,10 @@ final class TransitLink implements AutoCloseable {
       if (now == null) {
         answer(early, notLoaded());
       } else if (last == null || last.live().run < now.mirror.latest().version()) {
-        publish(new Served(now, now.newest()));
+        publish(new Served(now, now.newest(), now.health()));
         trouble = "";
       }
+      refusal = Optional.empty();
     } catch (BlackboardException | CompletionException e) {
       report(e);
       if (served == null) answer(early, e);
@@ -172,6 +195,7 @@ final class TransitLink implements AutoCloseable {
     String text = "timetables: " + problem.getMessage();
     if (!closed && !text.equals(trouble)) log.accept(text);
     trouble = text;
+    if (SpaceLink.needsOperator(problem)) refusal = Optional.of(text);
   }
 
   /** The road's link keeps the client's map of the cluster fresh, so this seldom has to ask. */

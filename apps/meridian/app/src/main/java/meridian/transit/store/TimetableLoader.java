@@ -4,6 +4,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import meridian.graph.BadInputException;
+import meridian.index.Family;
 import meridian.index.MeridianSpace;
 import meridian.rules.transit.Edition;
 import meridian.rules.transit.Entry;
@@ -31,11 +33,13 @@ public final class TimetableLoader {
   private static final int PAGES_PER_WRITE = 8;
 
   private final Blackboard cluster;
+  private final Family family;
   private final String name;
   private final Consumer<String> progress;
 
   public TimetableLoader(Blackboard cluster, String mapSpace, Consumer<String> progress) {
     this.cluster = cluster;
+    this.family = new Family(cluster, mapSpace);
     this.name = TransitSpace.beside(mapSpace);
     this.progress = progress;
   }
@@ -45,7 +49,11 @@ public final class TimetableLoader {
     cluster
         .find(name)
         .ifPresentOrElse(
-            spec -> toLoad(feeds, replace, shelf(TransitSpace.open(cluster, spec))),
+            spec -> {
+              Space space = TransitSpace.open(cluster, spec);
+              boolean hasLost = TransitHealth.needsRebuild(space, space.freshVersion().version());
+              var _ = toLoad(feeds, replace, shelf(space), hasLost);
+            },
             this::requireFinalized);
   }
 
@@ -60,19 +68,21 @@ public final class TimetableLoader {
    * @param replace whether they take the place of all that are loaded
    */
   public void load(List<GtfsFeed> feeds, boolean replace, Deployment deployment) {
-    cluster
-        .find(name)
-        .ifPresentOrElse(spec -> TransitSpace.upgrade(cluster, spec), this::requireFinalized);
-    Space space =
-        TransitSpace.open(
-            cluster,
-            cluster.find(name).orElseGet(() -> cluster.deploy(name, Transit.class, deployment)));
+    if (cluster.find(name).isEmpty()) requireFinalized();
+    SpaceInfo spec = family.ensure(name, Transit.class, deployment);
+    TransitSpace.upgrade(cluster, spec);
+    Space space = TransitSpace.open(cluster, spec);
+    long start = space.freshVersion().version();
     Shelf before = shelf(space);
+    boolean hasLost = TransitHealth.needsRebuild(space, start);
+    if (hasLost && before.served().isEmpty()) space.write(TransitHealth.startAt(start));
     Map<Edition, List<List<Entry>>> contents = new LinkedHashMap<>();
-    for (GtfsFeed feed : toLoad(feeds, replace, before)) {
+    for (GtfsFeed feed : toLoad(feeds, replace, before, hasLost)) {
       List<List<Entry>> pages = pages(feed.timetable().entries());
       long id = new SecureRandom().nextLong(Long.MAX_VALUE / 2);
-      Optional<Edition> parent = replace ? predecessor(feed, feeds, before) : Optional.empty();
+      // With a new lineage, no report from before a loss applies.
+      Optional<Edition> parent =
+          replace && !hasLost ? predecessor(feed, feeds, before) : Optional.empty();
       contents.put(
           new Edition(
               id,
@@ -88,13 +98,23 @@ public final class TimetableLoader {
     contents.forEach((edition, pages) -> write(edition, pages, space));
     space.write(new Shelving(replace ? Shelving.Step.REPLACE : Shelving.Step.ADD, editions));
     List<Edition> served = shelf(space).served();
-    if (!served.containsAll(editions)) {
+    // A rival may have loaded the very same feed.
+    if (!editions.stream().allMatch(own -> served.stream().anyMatch(it -> isLike(it, own)))) {
       throw new BadInputException(
           "another load has changed the timetables meanwhile; to have these, load them with --replace");
     }
+    boolean losesMeanwhile = spec.mayHaveLostData(start, space.freshVersion().version());
+    if (replace && (hasLost || losesMeanwhile)) space.write(TransitHealth.startAt(start));
+    if (losesMeanwhile) throw new BadInputException(TransitHealth.REBUILD);
+    space.freshVersion();
+    family.shareProtection(name);
     before.served().stream()
         .filter(old -> served.stream().noneMatch(it -> it.name().equals(old.name())))
         .forEach(old -> progress.accept("Removed the timetable " + old.name()));
+  }
+
+  private static boolean isLike(Edition one, Edition other) {
+    return one.name().equals(other.name()) && one.digest().equals(other.digest());
   }
 
   /** The edition of the same name, or else the one that goes, if just one goes and one comes. */
@@ -113,7 +133,11 @@ public final class TimetableLoader {
   }
 
   /** A load that is run again, as after a crash, succeeds. */
-  private static List<GtfsFeed> toLoad(List<GtfsFeed> feeds, boolean replace, Shelf shelf) {
+  private static List<GtfsFeed> toLoad(
+      List<GtfsFeed> feeds, boolean replace, Shelf shelf, boolean hasLost) {
+    if (hasLost && !replace && !shelf.served().isEmpty()) {
+      throw new BadInputException(TransitHealth.REBUILD);
+    }
     List<GtfsFeed> fresh = new ArrayList<>(feeds);
     for (Edition old : replace ? List.<Edition>of() : shelf.served()) {
       for (GtfsFeed feed : feeds) {

@@ -42,6 +42,7 @@ public final class TransitMirror implements AutoCloseable {
   private Map<Edition, Timetable> timetables = Map.of();
   private volatile List<Edition> served = List.of();
   private volatile long reportBytes;
+  private volatile TransitHealth health = TransitHealth.SOUND;
 
   /** The first that the builder lacks, or negative until it has read the reports. */
   private long nextNews = -1;
@@ -62,6 +63,7 @@ public final class TransitMirror implements AutoCloseable {
   public Live newest() {
     while (true) {
       MirrorView view = mirror.latest();
+      health = TransitHealth.of(view);
       List<Edition> wanted =
           Objects.requireNonNullElse(view.get(Shelf.class, Shelf.KEY), Shelf.EMPTY).served();
       long news =
@@ -75,6 +77,11 @@ public final class TransitMirror implements AutoCloseable {
         keeping(view, () -> readReports(view, news));
       }
     }
+  }
+
+  /** Of the last run that {@link #newest} has looked at. */
+  public TransitHealth health() {
+    return health;
   }
 
   private static void keeping(MirrorView view, Runnable longRead) {

@@ -19,4 +19,13 @@ public record Message(
    * @param report empty if the entity is deleted
    */
   public record Entity(long id, Optional<TripReport> report) {}
+
+  public Message with(List<Entity> others) {
+    return new Message(feed, isFull, savedMillis, ttlSeconds, others);
+  }
+
+  /** What follows this one's entities adds to them. */
+  Message sequel() {
+    return new Message(feed, false, savedMillis, ttlSeconds, List.of());
+  }
 }

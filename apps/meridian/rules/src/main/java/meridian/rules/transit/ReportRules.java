@@ -13,13 +13,22 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Keeps the reports that are in force. All messages pass one key, which puts them in order. */
 public final class ReportRules {
   private static final Duration NEWS_LIFE = Duration.ofSeconds(30);
+  private static final Duration PIECE_LIFE = Duration.ofHours(1);
+
+  /** Longer than an idempotency key's. */
+  private static final Duration RECEIPT_LIFE = Duration.ofMinutes(15);
+
   private static final long LEAST_SWEEP_MILLIS = 2000;
   private static final int SWEEPS_PER_TTL = 25;
+
+  /** A message in its place among all, with a {@link Piece}'s entities if it names one. */
+  public record Turn(Message message, OptionalLong piece) {}
 
   /** Takes news to its key. */
   public record Filing(News news) {}
@@ -40,13 +49,21 @@ public final class ReportRules {
   /** A bucket's one timer, for the first of its reports to end. It may be early. */
   public record Sweep(long bucket, long millis) {}
 
+  private final Bag<Long, Turn> turns;
+  private final Bag<Long, Receipt> receipts;
   private final Bag<Long, Batch> batches;
   private final Bag<Long, Sweep> sweeps;
   private final Bag<Long, News.Expired> expiries;
   private final Bag<Long, Filing> filings;
 
   private ReportRules(Rules rules, Keys<Long> keys) {
-    batches = rules.bag(Batch.class, keys, Batch::bucket).inOrder();
+    turns = rules.bag(Turn.class, keys, _ -> Tally.KEY).inOrder();
+    receipts = rules.bag(Receipt.class, keys, Receipt::request).expireAfter(RECEIPT_LIFE);
+    batches =
+        rules
+            .bag(Batch.class, keys, Batch::bucket)
+            .inOrder()
+            .neverDiscard("services would then disagree on the reports. Retry it");
     sweeps =
         rules
             .bag(Sweep.class, keys, Sweep::bucket)
@@ -62,12 +79,24 @@ public final class ReportRules {
     var reports = rules.table(Report.class, keys, Report::bucket, Report::row);
     var news = rules.table(News.class, keys, News::number);
     var forgettings = rules.bag(Forgetting.class, keys, Forgetting::number);
+    var pieces =
+        rules
+            .table(Piece.class, keys, _ -> Tally.KEY, Piece::row)
+            .expireAfter(PIECE_LIFE, Piece::savedAt);
 
     rules
-        .rule("split message", rules.bag(Message.class, keys, _ -> Tally.KEY))
+        .rule("take message", rules.bag(Message.class, keys, _ -> Tally.KEY).inOrder())
+        .fire((message, out) -> out.emit(own.turns, new Turn(message, OptionalLong.empty())));
+    rules
+        .rule("take posting", rules.bag(Posting.class, keys, _ -> Tally.KEY).inOrder())
+        .fire(own::queue);
+    rules
+        .rule("split message", own.turns)
         .with(tallies.slot())
         .with(feeds.rows())
-        .fire(own::split);
+        .with(pieces.rows())
+        .fire((turn, tally, known, staged, out) ->
+            own.split(withPiece(turn, staged), tally, known, out));
     rules.rule("store reports", own.batches).with(reports.rows()).fire(own::store);
     rules
         .rule("expire reports", own.sweeps)
@@ -87,6 +116,27 @@ public final class ReportRules {
         .after(NEWS_LIFE)
         .with(news.slot())
         .fire((_, slot, _) -> slot.remove());
+  }
+
+  private void queue(Posting posting, Out out) {
+    out.emit(turns, new Turn(posting.head(), OptionalLong.empty()));
+    for (int i = 0; i < posting.pieces(); i++) {
+      out.emit(turns, new Turn(posting.head().sequel(), OptionalLong.of(posting.firstPiece() + i)));
+    }
+    posting.receipt().ifPresent(it -> out.emit(receipts, it.inRun(out.run())));
+  }
+
+  private static Message withPiece(Turn turn, Rows<Piece> pieces) {
+    if (turn.piece().isEmpty()) return turn.message();
+    long row = turn.piece().getAsLong();
+    List<Message.Entity> entities =
+        pieces.get(row, new Piece(row, Instant.EPOCH, List.of())).entities();
+    if (entities.isEmpty()) {
+      throw new IllegalStateException(
+          "part of this message is gone; discard it, and send it again");
+    }
+    pieces.remove(row);
+    return turn.message().with(entities);
   }
 
   private void announce(News.Event event, Slot<Tally> tally, Out out) {

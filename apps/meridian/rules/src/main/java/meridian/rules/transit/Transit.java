@@ -9,7 +9,7 @@ import java.time.Duration;
  * Timetables and their live reports. They have a space to themselves, so they share no run with the
  * roads. Services search a mirror of its tables.
  */
-@OpenToWriters(Message.class)
+@OpenToWriters({Message.class, Posting.class, Piece.class})
 public final class Transit implements Program {
   @Override
   public void define(Rules rules) {
