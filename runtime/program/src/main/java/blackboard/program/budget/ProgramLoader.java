@@ -64,6 +64,10 @@ public class ProgramLoader extends ClassLoader {
     return Optional.ofNullable(classes.get(internalName));
   }
 
+  public synchronized boolean isChecking() {
+    return checking;
+  }
+
   public synchronized void setChecking(boolean on) {
     if (on == checking) {
       return;

@@ -22,6 +22,9 @@ public final class Watchdog {
   /** Switching checks on or off recompiles a program, so they stay on in case more tasks loop. */
   private static final int CHECKING_TICKS = 400;
 
+  /** They go off at once for a task that has run this long, and is within its limits. */
+  private static final long CHECKED_NANOS = 200_000_000;
+
   private static final Queue<Watched> THREADS = new ConcurrentLinkedQueue<>();
   private static final Map<ProgramLoader, Integer> TICKS_LEFT =
       Collections.synchronizedMap(new WeakHashMap<>());
@@ -179,7 +182,17 @@ public final class Watchdog {
         MemoryJudge.weigh(THREADS);
       }
       startChecksOfStopped();
+      if (longTask) spareSoundTasks();
       return longTask;
+    }
+  }
+
+  /** Checks slow a tight loop down tens of times, which could take a sound task past its limit. */
+  private static void spareSoundTasks() {
+    if (THREADS.stream().anyMatch(it -> it.timed && it.cpuNanos > CHECKED_NANOS)
+        && THREADS.stream().noneMatch(it -> it.budget.isStopped())
+        && !Retrial.isUnderWay()) {
+      TICKS_LEFT.replaceAll((program, ticks) -> countDown(program, Math.min(1, ticks)));
     }
   }
 

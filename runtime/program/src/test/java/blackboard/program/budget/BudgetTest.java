@@ -117,9 +117,14 @@ class BudgetTest {
         .isInstanceOf(Budget.Exceeded.class)
         .hasMessageContaining("processor time")
         .satisfies(e -> assertThat(Lines.of(e)).isEqualTo("P.java:4"));
+    var loader = (ProgramLoader) looping.program().getClass().getClassLoader();
     Budget.current().begin();
-    Budget.check();
-    Budget.current().end();
+    try {
+      // A sound piece that is long must not be slowed until it is stopped too.
+      while (loader.isChecking()) Budget.check();
+    } finally {
+      Budget.current().end();
+    }
   }
 
   @Test
