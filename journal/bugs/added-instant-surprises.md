@@ -3,8 +3,8 @@
 - **Found by** an outside tester of 0.7.0, a model, which listed both as unsafe defaults.
 - **How it showed.** A deploy that added a field and a rule with `at` on it fired that rule at once on every stored tuple. A deploy that added a field and an expiry by it never removed a stored row. Neither said a word.
 - **Cause.** An added `Instant` reads as 1970. `at` takes that for the past, and an expiry for "not set".
-- **Fix.** The deploy's guard counts both, and refuses without `--expire-rows`. It tries a rule with `at` only if that is new or sees new fields, and its trigger has ever gained one. Any overdue instant before 1980 counts, since rules add to the field. `explain` says of a row that its time is not set.
+- **Fix.** The deploy's guard counts both, and refuses without `--expire-rows`. It tries a rule with `at` if its trigger has ever gained a field: in a hold if the rule or a field is new, and otherwise only on a snapshot. Any overdue instant before 1980 counts, since rules add to the field. `explain` says of a row that its time is not set.
 - **Weighed and not built.** Letting `at` pass over 1970 would stop deployed programs that use it for "now", and would miss "placed plus 30 minutes". Dating rows at the deploy would rewrite the whole table, and invent data.
 - **Test.** `ExpiryGuardTest`.
-- **Cost.** A short hold for such deploys.
-- **What is left.** An older client can still write a tuple without the field afterwards. A rule that keeps its name and turns to a field of an earlier deploy is not tried.
+- **Cost.** A short hold for such deploys, and later ones read that bag once.
+- **What is left.** An older client can still write a tuple without the field afterwards.

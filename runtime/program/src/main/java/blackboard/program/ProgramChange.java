@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -71,13 +72,11 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
         .isPresent();
   }
 
-  /**
-   * The rules with {@code at} that are new or see new fields, if their triggers ever gained any.
-   */
+  /** The rules with {@code at} whose triggers have ever gained a field. */
   public List<RuleDef> deadlinesThatMayBeUnset() {
     return next.rules().stream()
         .filter(rule -> rule.epochMillis() != null && isStored(rule.trigger()))
-        .filter(rule -> hasEverGrown(rule.trigger()) && !isKnownDeadline(rule))
+        .filter(rule -> hasEverGrown(rule.trigger()))
         .toList();
   }
 
@@ -86,15 +85,16 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
     return its.required() < its.fields().size() || its.storedFields().hasExtensions();
   }
 
-  private boolean isKnownDeadline(RuleDef rule) {
-    return present != null
-        && present.rules().stream()
-            .anyMatch(old ->
-                old.name().equals(rule.name())
-                    && old.epochMillis() != null
-                    && old.trigger().id() == rule.trigger().id()
-                    && Layout.fieldsOf(old.trigger().recordClass())
-                        .equals(Layout.fieldsOf(rule.trigger().recordClass())));
+  /** The present program's rule of that name on the same fields. Its function may differ. */
+  public Optional<RuleDef> presentDeadline(RuleDef rule) {
+    return Stream.ofNullable(present)
+        .flatMap(it -> it.rules().stream())
+        .filter(old -> old.name().equals(rule.name()) && old.epochMillis() != null)
+        .filter(old -> old.trigger().id() == rule.trigger().id())
+        .filter(old ->
+            Layout.fieldsOf(old.trigger().recordClass())
+                .equals(Layout.fieldsOf(rule.trigger().recordClass())))
+        .findFirst();
   }
 
   private boolean isStored(TupleType type) {

@@ -183,6 +183,16 @@ class ExpiryGuardTest {
   }
 
   @Test
+  void norDoesARuleThatKeepsItsNameAndTurnsToAnAddedField() {
+    script = new Script(3, 2, new Plain());
+    write(0, 5, Plain.Order::new);
+    script.runFor(SECONDS);
+    deploy(new Dated(Use.GUARDED_DEADLINE));
+
+    assertRefused(new Dated(Use.DEADLINE), "fire the rule \"cancel\" on 5 of the 5 tuples");
+  }
+
+  @Test
   void anExpiryByAnAddedFieldDoesNotLeaveStoredRowsOutUnasked() {
     script = new Script(3, 2, new Plain());
     write(0, 5, Plain.Account::new);

@@ -280,15 +280,36 @@ public final class Deployer {
   }
 
   private CompletableFuture<SpaceSpec> run() {
-    if (doubted.isEmpty() && !change.gainsTiers() && !expiries.isNeeded()) {
+    if (doubted.isEmpty() && !change.gainsTiers() && !expiries.needsHold()) {
       return nameOf(jar).equals(old.program())
           ? commit(old)
-          : tryOnNodes().thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
+          : tryOnNodes().thenCompose(_ -> judgeWithoutHold()).thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
     }
     // A hold is a revision of the present program, and so needs that to load.
     return NodeTrials.loadFailures(client, old)
         .thenCompose(failed ->
             failed.contains(true) ? replaceUnloadable(!failed.contains(false)) : judgeAll());
+  }
+
+  /** A space that has no snapshot to show must still be able to get a mended program. */
+  private CompletableFuture<?> judgeWithoutHold() {
+    if (!expiries.needsSnapshot()) return completedFuture(true);
+    return client
+        .onLoop(() -> {
+          OpenSpace open = client.open(old);
+          return recentVersion(open)
+              .thenCompose(it ->
+                  it.version == NO_VERSION
+                      ? completedFuture(true)
+                      : Export.pinning(
+                          open,
+                          it.version,
+                          () -> expiries.onSnapshot(open, it.version, true).thenApply(_ -> true)));
+        })
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID)
+                ? failedFuture(failure)
+                : completedFuture(true));
   }
 
   /** If the space has never run the present program, it first goes back to the one that it runs. */

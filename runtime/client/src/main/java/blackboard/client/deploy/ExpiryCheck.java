@@ -50,20 +50,20 @@ final class ExpiryCheck {
     byFields = all.stream().filter(it -> !byAge.contains(it)).toList();
   }
 
-  boolean isNeeded() {
-    return !all.isEmpty();
+  boolean needsHold() {
+    return all.stream().anyMatch(Surprise::isWorthAHold);
   }
 
   boolean needsSnapshot() {
     return !byFields.isEmpty();
   }
 
-  /** A fresh snapshot that has the whole count spares the space the hold. */
-  CompletableFuture<?> onSnapshot(OpenSpace open, long version, boolean isFresh) {
+  /** A final one, such as a fresh one, spares the space the hold if it has the whole count. */
+  CompletableFuture<?> onSnapshot(OpenSpace open, long version, boolean isFinal) {
     return count(byFields, (types, reader) -> Export.ofSnapshot(open, version, types, reader))
         .thenAccept(effects -> {
           isSnapshotClear = effects.isEmpty();
-          if (isFresh && byAge.isEmpty()) refuseAny(effects);
+          if (isFinal && byAge.isEmpty()) refuseAny(effects);
         });
   }
 

@@ -1,5 +1,6 @@
 package blackboard.client.deploy;
 
+import java.util.Optional;
 import blackboard.program.ProgramChange;
 import blackboard.program.RowExpiry;
 import blackboard.program.RuleDef;
@@ -18,12 +19,17 @@ sealed interface Surprise {
   /** What the program would do to some, such as "3 of the 10". */
   String inWords(String some);
 
+  /** If not, the program may well be unchanged in this, and a look at a snapshot must do. */
+  default boolean isWorthAHold() {
+    return true;
+  }
+
   static List<Surprise> of(ProgramChange change) {
     return Stream.<Stream<? extends Surprise>>of(
             change.harsherExpiries().stream().map(DueRows::new),
             change.expiriesByNewFields().stream().map(RowsWithoutTime::new),
             change.bagsThatExpireSooner().stream().map(OldTuples::new),
-            change.deadlinesThatMayBeUnset().stream().map(UnsetDeadlines::new))
+            change.deadlinesThatMayBeUnset().stream().map(it -> new UnsetDeadlines(it, change.presentDeadline(it))))
         .<Surprise>flatMap(it -> it)
         .toList();
   }
@@ -83,7 +89,7 @@ sealed interface Surprise {
   }
 
   /** An added instant reads as the epoch, and a rule may add some time to that. */
-  record UnsetDeadlines(RuleDef rule) implements Surprise {
+  record UnsetDeadlines(RuleDef rule, Optional<RuleDef> present) implements Surprise {
     private static final long NEAR_EPOCH_MILLIS = Duration.ofDays(3650).toMillis();
 
     @Override
@@ -93,6 +99,16 @@ sealed interface Surprise {
 
     @Override
     public boolean befalls(Content tuple, long epochMillis) {
+      return isUnset(rule, tuple, epochMillis)
+          && present.filter(it -> isUnset(it, tuple, epochMillis)).isEmpty();
+    }
+
+    @Override
+    public boolean isWorthAHold() {
+      return present.isEmpty();
+    }
+
+    private static boolean isUnset(RuleDef rule, Content tuple, long epochMillis) {
       return rule.instantFor(tuple.bytes())
           .filter(millis -> millis <= Math.min(epochMillis, NEAR_EPOCH_MILLIS))
           .isPresent();
