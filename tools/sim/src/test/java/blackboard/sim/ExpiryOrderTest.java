@@ -83,7 +83,7 @@ class ExpiryOrderTest {
       var touch = rules.rule("touch", touches);
       (touching == Touches.BY_PRIORITY ? touch.priority(_ -> 1) : touch)
           .with(rules.table(Log.class, keys, Log::key).slot(_ -> BESIDE))
-          .with(holds.rows())
+          .with(holds.rows(_ -> HERE))
           .fire((it, _, rows, _) -> rows.put(it.hold));
       var hops = rules.bag(Hop.class, keys, Hop::key);
       rules
@@ -160,6 +160,19 @@ class ExpiryOrderTest {
   @ParameterizedTest
   @EnumSource(Touches.class)
   void withoutRunsItWaitsForTheTriggersAtItsKey(Touches touching) {
+    touchDuringAnOutage(touching, HERE);
+    assertOnlyTheThirdHasLapsed();
+  }
+
+  /** A write has no order with such a trigger either. */
+  @Test
+  void knownIssueWithoutRunsItPassesATriggerAtAnotherKey() {
+    touchDuringAnOutage(Touches.PLAIN, 3);
+    script.finish();
+    assertThat(script.readAll(Lapsed.class)).contains(new Lapsed(HERE, 1));
+  }
+
+  private void touchDuringAnOutage(Touches touching, long triggersKey) {
     start(Pace.FREE, touching);
     write(renewed(2));
     List<SimNode> beside =
@@ -167,11 +180,10 @@ class ExpiryOrderTest {
             .map(script.cluster::node)
             .toList();
     Runnable heal = takeMajority(beside);
-    write(new Touch(HERE, renewed(1)));
+    write(new Touch(triggersKey, renewed(1)));
     assertThat(now()).isBefore(deadline);
     script.runFor(5 * SECONDS);
     heal.run();
-    assertOnlyTheThirdHasLapsed();
   }
 
   /** Takes a partition's majority, and leaves the row's partition its own. */

@@ -283,7 +283,10 @@ public final class Deployer {
     if (doubted.isEmpty() && !change.gainsTiers() && !expiries.needsHold()) {
       return nameOf(jar).equals(old.program())
           ? commit(old)
-          : tryOnNodes().thenCompose(_ -> judgeWithoutHold()).thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
+          : tryOnNodes()
+              .thenCompose(_ -> judgeWithoutHold())
+              .thenCompose(_ -> joinRuns())
+              .thenCompose(_ -> commit(old));
     }
     // A hold is a revision of the present program, and so needs that to load.
     return NodeTrials.loadFailures(client, old)

@@ -1,6 +1,5 @@
 package blackboard.client.deploy;
 
-import java.util.Optional;
 import blackboard.program.ProgramChange;
 import blackboard.program.RowExpiry;
 import blackboard.program.RuleDef;
@@ -8,6 +7,7 @@ import blackboard.program.TupleType;
 import blackboard.wire.space.Content;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Something that a program's times would do to stored tuples, and that may well not be meant. */
@@ -29,7 +29,8 @@ sealed interface Surprise {
             change.harsherExpiries().stream().map(DueRows::new),
             change.expiriesByNewFields().stream().map(RowsWithoutTime::new),
             change.bagsThatExpireSooner().stream().map(OldTuples::new),
-            change.deadlinesThatMayBeUnset().stream().map(it -> new UnsetDeadlines(it, change.presentDeadline(it))))
+            change.deadlinesThatMayBeUnset().stream()
+                .map(it -> new UnsetDeadlines(it, change.presentDeadline(it))))
         .<Surprise>flatMap(it -> it)
         .toList();
   }
