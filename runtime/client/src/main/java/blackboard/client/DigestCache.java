@@ -31,8 +31,24 @@ final class DigestCache {
   /** A page is written only under its own lock. */
   private final Digest[][] pages = new Digest[PAGES][];
 
-  DigestCache(Digest.Recipe<?> recipe) {
+  private final Mirror mirror;
+
+  DigestCache(Digest.Recipe<?> recipe, Mirror mirror) {
     this.recipe = recipe;
+    this.mirror = mirror;
+  }
+
+  void grew(long bytes) {
+    if (bytes != 0) mirror.digestsGrew(bytes);
+  }
+
+  private void put(Digest[] page, int number, @Nullable Digest digest) {
+    if (page[number & IN_PAGE] instanceof GrowingDigest old) old.moveTo(null);
+    if (digest instanceof GrowingDigest growing) {
+      growing.keptWithin(mirror.maxBytes);
+      growing.moveTo(this);
+    }
+    SLOT.setRelease(page, number & IN_PAGE, digest);
   }
 
   @Nullable Digest find(long key, long version, int second) {
@@ -82,7 +98,7 @@ final class DigestCache {
         // One is forgotten by its rows' key, which is its own only for ints and longs.
         if (!rows.followed || rows.key().high() != digest.key) return;
       }
-      SLOT.setRelease(page, number & IN_PAGE, digest);
+      put(page, number, digest);
     }
   }
 
@@ -92,7 +108,7 @@ final class DigestCache {
     Digest[] page = page(number);
     if (page == null) return;
     synchronized (page) {
-      SLOT.setRelease(page, number & IN_PAGE, (Digest) null);
+      put(page, number, null);
     }
   }
 

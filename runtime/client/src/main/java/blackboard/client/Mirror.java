@@ -106,6 +106,7 @@ public final class Mirror implements AutoCloseable {
   private volatile long announcedMillis;
   private volatile @Nullable Following following;
   private volatile DigestCache[] shelves = {};
+  private final AtomicLong digestBytes = new AtomicLong();
 
   /** On the loop thread. */
   private Mirror(AsyncSpace space, long maxBytes, List<Types.Binding> bindings, Executor waking) {
@@ -424,7 +425,7 @@ public final class Mirror implements AutoCloseable {
   private synchronized DigestCache addShelf(Digest.Recipe<?> recipe) {
     DigestCache known = knownShelf(recipe);
     if (known != null) return known;
-    var shelf = new DigestCache(recipe);
+    var shelf = new DigestCache(recipe, this);
     for (Class<?> table : recipe.tables()) tables[indexOf(table)].shelves.add(shelf);
     DigestCache[] more = Arrays.copyOf(shelves, shelves.length + 1);
     more[shelves.length] = shelf;
@@ -440,9 +441,16 @@ public final class Mirror implements AutoCloseable {
         table.getSimpleName() + " is not one of this mirror's tables");
   }
 
-  /** Roughly the heap that the cached rows take. */
+  void digestsGrew(long bytes) {
+    digestBytes.addAndGet(bytes);
+    if (bytes > 0 && sizeBytes() > maxBytes && !evicting.get()) {
+      open.client.background.execute(this::keepWithinBound);
+    }
+  }
+
+  /** Roughly the heap that the cached rows take, with what their digests have grown by. */
   public long sizeBytes() {
-    long bytes = 0;
+    long bytes = digestBytes.get();
     for (MirrorTable table : tables) bytes += table.weightBytes();
     return bytes;
   }

@@ -1,6 +1,6 @@
 package meridian.index.position;
 
-import blackboard.client.Digest;
+import blackboard.client.GrowingDigest;
 import java.util.Arrays;
 import java.util.List;
 import meridian.index.Tables;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What searches by position read of a cell. Speeds and closures change none of it, so a mirror
  * keeps it, with the indexes that the first search has made. Any thread may use it.
  */
-public final class CellGeometry extends Digest {
+public final class CellGeometry extends GrowingDigest {
   public static final Recipe<CellGeometry> RECIPE =
       new Recipe<>(
           List.of(Shape.class, Places.class),
@@ -47,6 +47,7 @@ public final class CellGeometry extends Digest {
     SegmentIndex index = roads;
     if (index == null) {
       index = indexRoads(tables);
+      if (roads == null) grow(index.sizeBytes());
       roads = index;
     }
     return index;
@@ -79,6 +80,7 @@ public final class CellGeometry extends Digest {
         points.add(i, Located.at(places, i), Located.at(places, i));
       }
       index = points.build();
+      if (natives == null) grow(index.sizeBytes());
       natives = index;
     }
     return index;

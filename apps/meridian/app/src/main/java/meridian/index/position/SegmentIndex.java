@@ -3,6 +3,7 @@ package meridian.index.position;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import meridian.graph.Earth;
+import meridian.heap.Sizes;
 
 /**
  * Rough positions of one cell's segments, which tell a search the few that it must look at. A
@@ -11,6 +12,7 @@ import meridian.graph.Earth;
  */
 final class SegmentIndex {
   private static final int RUN_LENGTH = 16;
+  private static final int OWN_BYTES = 48;
   private static final int GRID_BITS = 10;
   private static final int LAST_LINE = (1 << GRID_BITS) - 1;
   private static final int NUMBER_BITS = Long.SIZE - 4 * GRID_BITS;
@@ -79,6 +81,10 @@ final class SegmentIndex {
     for (int run = 0; run < runCount; run++) {
       entries[run] = boxOf(run);
     }
+  }
+
+  long sizeBytes() {
+    return OWN_BYTES + Sizes.ofArray(entries.length, Long.BYTES);
   }
 
   private static long zOrder(int x, int y) {

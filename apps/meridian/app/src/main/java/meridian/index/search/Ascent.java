@@ -1,9 +1,10 @@
 package meridian.index.search;
 
-import blackboard.client.Digest;
+import blackboard.client.GrowingDigest;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import meridian.heap.Sizes;
 import meridian.index.CellRows;
 import meridian.rules.Names;
 import meridian.rules.Shape;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ascent {
   /** A cell's ascent through its parent. The mirror keeps it while the cell's weights change. */
-  public static final class Kept extends Digest {
+  public static final class Kept extends GrowingDigest {
     public static final Recipe<Kept> RECIPE =
         new Recipe<>(List.of(Shape.class), key -> Names.number(Names.cellAt(key)), _ -> new Kept());
 
@@ -27,6 +28,8 @@ public final class Ascent {
       Ascent known = ascent;
       if (known == null || !known.fits(parent)) {
         known = new Ascent(parent, Arrays.binarySearch(parent.childCells, cell));
+        Ascent old = ascent;
+        grow(known.sizeBytes() - (old == null ? 0 : old.sizeBytes()));
         ascent = known;
       }
       return known;
@@ -37,6 +40,8 @@ public final class Ascent {
    * A group begins with its first vertex, its count of rows, and its first row's start and size.
    */
   static final int HEADER = 4;
+
+  private static final int OWN_BYTES = 40;
 
   private final Shape shape;
 
@@ -80,6 +85,10 @@ public final class Ascent {
       }
       vertex = end;
     }
+  }
+
+  private long sizeBytes() {
+    return OWN_BYTES + Sizes.of(plan);
   }
 
   /** How many arcs a group's first rows have, given the size of the very first. */

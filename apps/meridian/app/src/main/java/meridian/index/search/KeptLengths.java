@@ -1,9 +1,10 @@
 package meridian.index.search;
 
-import blackboard.client.Digest;
+import blackboard.client.GrowingDigest;
 import com.carrotsearch.hppc.BitMixer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import meridian.heap.Sizes;
 import meridian.rules.Catalog;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The lengths of some routes that lookups have measured. A mirror keeps it for as long as it serves
  * one map. Each route has one slot, and displaces whatever is there. Any thread may use it.
  */
-public final class KeptLengths extends Digest {
+public final class KeptLengths extends GrowingDigest {
   public static final Recipe<KeptLengths> RECIPE =
       new Recipe<>(List.of(Catalog.class), _ -> 0, _ -> new KeptLengths());
 
@@ -19,8 +20,7 @@ public final class KeptLengths extends Digest {
   private static final int ENTRY_BYTES = 160;
 
   private static final int PAGE_SIZE = 1024;
-  private static final int PAGES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 48 / ENTRY_BYTES / PAGE_SIZE, 1, 2048);
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 48;
 
   /** A route between two vertices. It keeps its time until one of its edges' cells changes. */
   static final class Entry {
@@ -43,11 +43,22 @@ public final class KeptLengths extends Digest {
     }
   }
 
-  private final AtomicReferenceArray<@Nullable AtomicReferenceArray<@Nullable Entry>> pages =
-      new AtomicReferenceArray<>(PAGES);
+  private AtomicReferenceArray<@Nullable AtomicReferenceArray<@Nullable Entry>> pages =
+      new AtomicReferenceArray<>(pagesIn(MOST_BYTES));
 
-  private static int slot(long tail, long head) {
-    return Math.floorMod(BitMixer.mix64(BitMixer.mix64(tail) + head), PAGES * PAGE_SIZE);
+  private static int pagesIn(long bytes) {
+    return Math.clamp(bytes / ENTRY_BYTES / PAGE_SIZE, 1, 2048);
+  }
+
+  /** Each profile's lengths keep to its share of the cache. */
+  @Override
+  protected void keptWithin(long mirrorBytes) {
+    pages = new AtomicReferenceArray<>(pagesIn(Math.min(MOST_BYTES, mirrorBytes / 16)));
+  }
+
+  private int slot(long tail, long head) {
+    long hash = BitMixer.mix64(BitMixer.mix64(tail) + head);
+    return (int) Math.unsignedMultiplyHigh(hash, (long) pages.length() * PAGE_SIZE);
   }
 
   /** A route that had this time at some run. */
@@ -67,7 +78,9 @@ public final class KeptLengths extends Digest {
       // A race loses the other thread's entries, which are only measured again.
       page = new AtomicReferenceArray<>(PAGE_SIZE);
       pages.set(slot / PAGE_SIZE, page);
+      grow(Sizes.ofArray(PAGE_SIZE, Long.BYTES));
     }
+    if (page.get(slot % PAGE_SIZE) == null) grow(ENTRY_BYTES - Long.BYTES);
     page.setRelease(slot % PAGE_SIZE, entry);
   }
 }
