@@ -3,6 +3,7 @@ package meridian.command;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.ref.SoftReference;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -22,6 +23,7 @@ public final class OldCollections {
   private static final long BYTES_PER_CORE_SECOND = 80L << 20;
 
   private static final int BLOCK_BYTES = 64 << 10;
+  private static final int BLOCKS_PER_LOOK = 16;
   private static final int LOOK_MILLIS = 200;
 
   private final MemoryPoolMXBean old;
@@ -84,18 +86,26 @@ public final class OldCollections {
    */
   public static void prepare(long liveBytes) {
     System.gc();
-    Runtime runtime = Runtime.getRuntime();
-    long used = runtime.totalMemory() - runtime.freeMemory();
-    long unused = Math.min(garbageBytes(liveBytes), runtime.maxMemory() / 4 * 3 - used);
-    touch(unused);
+    touch(garbageBytes(liveBytes));
     // Where that took long its blocks have grown old, and would pass for live data from now on.
     System.gc();
     HugePages.request();
   }
 
+  /** Others may be filling the heap meanwhile, so it leaves them a quarter, and holds softly. */
   private static void touch(long bytes) {
-    byte[][] blocks = new byte[(int) (Math.max(0, bytes) / BLOCK_BYTES)][];
-    IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
+    Runtime runtime = Runtime.getRuntime();
+    long mostBytes = runtime.maxMemory() / 4 * 3;
+    var blocks = new SoftReference<?>[(int) (Math.min(bytes, mostBytes) / BLOCK_BYTES)];
+    IntStream.range(0, Math.ceilDiv(blocks.length, BLOCKS_PER_LOOK))
+        .parallel()
+        .forEach(step -> {
+          if (runtime.totalMemory() - runtime.freeMemory() > mostBytes) return;
+          int end = Math.min(blocks.length, (step + 1) * BLOCKS_PER_LOOK);
+          for (int i = step * BLOCKS_PER_LOOK; i < end; i++) {
+            blocks[i] = new SoftReference<>(new byte[BLOCK_BYTES]);
+          }
+        });
   }
 
   /**

@@ -154,7 +154,9 @@ public final class ServeCommand implements Callable<Integer> {
             staleness);
     options.credentials().ifPresent(it -> it.reportTo(log));
     Fatal.arm("meridian");
-    var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);
+    var memory =
+        new Service.Memory(
+            Runtime.getRuntime().maxMemory(), OldCollections::follow, OldCollections::prepare);
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, log, memory)) {
       System.out.println("Serving on " + service.url());

@@ -14,7 +14,6 @@ import blackboard.web.Routes;
 import blackboard.web.WebServer;
 import blackboard.wire.access.Need;
 import blackboard.wire.access.Token;
-import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
@@ -33,6 +32,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import meridian.graph.BadInputException;
+import meridian.heap.HeapBudget;
 import meridian.index.DataLoss;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
@@ -114,11 +114,13 @@ public final class Service implements AutoCloseable {
   /**
    * What sizes the process's heap.
    *
+   * @param heapBytes what the service may count on
    * @param follow given a measure of the cache's bytes, before anything is fetched
    * @param prepare told those bytes each time that a graph has been fetched
    */
-  public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {
-    private static final Memory UNSIZED = new Memory(_ -> {}, _ -> {});
+  public record Memory(long heapBytes, Consumer<LongSupplier> follow, LongConsumer prepare) {
+    private static final Memory UNSIZED =
+        new Memory(Runtime.getRuntime().maxMemory(), _ -> {}, _ -> {});
   }
 
   private final String space;
@@ -184,22 +186,23 @@ public final class Service implements AutoCloseable {
     security = options.credentials().map(WebServer.Security::ofCluster);
     tokens =
         security.map(it -> new TokenFeed(cluster.client(), it.keyring(), options.tokenLease()));
-    capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
+    var heap = new HeapBudget(memory.heapBytes());
+    capacity = new Capacity(heap.account, 3, log);
     threads = new WebServer.Threads(options.threads(), capacity);
     link =
         new SpaceLink(
             cluster,
             space,
             options,
-            capacity.memory(),
+            heap,
             log,
             new SpaceLink.Preparation(this::rehearse, memory.prepare()));
     lookups = new Lookups(link);
     traffic = new Traffic(link);
     origins = new Origins(link);
-    var timetables = new TransitLink(cluster, space, log);
-    transit = new TransitApi(link, timetables, options.threads());
-    memory.follow().accept(() -> cachedBytes() + timetables.cachedBytes());
+    var timetables = new TransitLink(cluster, space, heap, log);
+    transit = new TransitApi(link, timetables, heap, options.threads());
+    memory.follow().accept(() -> cachedBytes() + timetables.cachedBytes() + heap.spares.bytes());
     try {
       link.start();
       timetables.start(options.warm() && options.region().isEmpty(), options.warmUp());
@@ -401,11 +404,11 @@ public final class Service implements AutoCloseable {
         (link.isWarm() && link.profiles.refusalOfFeed().isEmpty()) || servesTimetablesAlone()
             ? 1
             : 0);
-    for (Use use : List.of(Use.TUPLES, Use.PINS, Use.REPLIES)) {
+    for (Use use : List.of(Use.TUPLES, Use.VERSIONS, Use.PINS, Use.REPLIES)) {
       metrics.gauge(
           "meridian_memory_bytes",
-          "Memory charged: the cache, reach sets being paged, and requests.",
-          Labels.of("use", use.label()),
+          "Memory charged: maps and timetables, walks and days worked out, reach sets, and requests.",
+          Labels.of("use", use == Use.VERSIONS ? "spares" : use.label()),
           capacity.memory().heldBytes(use));
     }
     Regions regions = link.regions();

@@ -31,6 +31,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
+import meridian.heap.HeapBudget;
 import meridian.index.DataLoss;
 import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
@@ -77,11 +78,11 @@ final class SpaceLink implements AutoCloseable {
       Currency currency) {}
 
   /**
-   * What else makes a service ready, each time that a cache is filled.
+   * What else makes a service ready, each time that the car's cache is filled.
    *
    * @param rehearse runs on another thread while it fills, given the origins' names and the moment
    *     when it is full
-   * @param cached given its bytes, once it is full
+   * @param cached once it is full, given the bytes that all profiles will have
    */
   record Preparation(BiConsumer<List<String>, Future<Long>> rehearse, LongConsumer cached) {}
 
@@ -93,6 +94,7 @@ final class SpaceLink implements AutoCloseable {
   private final Thread follower =
       Thread.ofPlatform().daemon().name("follow-space").unstarted(this::follow);
   private final CountDownLatch firstWarming = new CountDownLatch(1);
+  private final HeapBudget heap;
   private final Account memory;
   private final Charge cache;
   private final Admission admission;
@@ -132,6 +134,7 @@ final class SpaceLink implements AutoCloseable {
   private volatile boolean needsRebuild;
   private volatile boolean closed;
   private volatile double cacheShare = 1;
+  private volatile long boundBytes;
   private int lossCountAtOpening;
 
   private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
@@ -141,7 +144,7 @@ final class SpaceLink implements AutoCloseable {
       Blackboard cluster,
       String name,
       Service.Options options,
-      Account memory,
+      HeapBudget heap,
       Consumer<String> log,
       Preparation preparation)
       throws IOException {
@@ -149,7 +152,8 @@ final class SpaceLink implements AutoCloseable {
     this.name = name;
     this.options = options;
     this.log = log;
-    this.memory = memory;
+    this.heap = heap;
+    memory = heap.account;
     clock = ClusterClock.of(cluster.client());
     rulesUpgrade = new RulesUpgrade(cluster, log);
     timetablesUpgrade = new RulesUpgrade(cluster, log);
@@ -174,13 +178,14 @@ final class SpaceLink implements AutoCloseable {
     cluster = car.cluster;
     options = car.options;
     log = line -> car.log.accept(profile + ": " + line);
+    heap = car.heap;
     memory = car.memory;
     clock = car.clock;
     rulesUpgrade = new RulesUpgrade(cluster, log);
     timetablesUpgrade = new RulesUpgrade(cluster, log);
     cache = memory.open(Use.TUPLES);
     admission = car.admission;
-    preparation = new Preparation((_, _) -> {}, car.preparation.cached());
+    preparation = new Preparation((_, _) -> {}, _ -> {});
     searchers = car.searchers;
     regions = null;
     cacheFit = new CacheFit(options.cacheBytes(), 1);
@@ -214,18 +219,23 @@ final class SpaceLink implements AutoCloseable {
 
   /** The caches of all profiles together keep within the service's bound. */
   synchronized void useShareOfCache(double share) {
-    Open now = open;
-    boolean isNew = share != cacheShare;
     cacheShare = share;
-    if (isNew && now != null) {
-      now.mirror().resize(cacheBytes());
+    fitCache();
+  }
+
+  /** Its bound changes with its share, and with what the timetables take. */
+  private synchronized void fitCache() {
+    Open now = open;
+    long bytes = cacheBytes();
+    if (now != null && bytes != boundBytes) {
+      boundBytes = bytes;
+      now.mirror().resize(bytes);
     }
   }
 
   private long cacheBytes() {
-    return cacheShare == 1
-        ? options.cacheBytes()
-        : Math.max(LEAST_SHARE_BYTES, (long) (options.cacheBytes() * cacheShare));
+    long forAll = heap.roadsRoomBytes(options.cacheBytes());
+    return cacheShare == 1 ? forAll : Math.max(LEAST_SHARE_BYTES, (long) (forAll * cacheShare));
   }
 
   /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */
@@ -251,12 +261,16 @@ final class SpaceLink implements AutoCloseable {
         warmUp();
         watchMap();
         firstWarming.countDown();
+        fitCache();
         cache.set(cachedBytes());
+        heap.spares.trim();
         Thread.sleep(POLL);
         refresh();
       }
     } catch (InterruptedException _) {
       // Closed.
+    } finally {
+      cache.close();
     }
   }
 
@@ -314,7 +328,8 @@ final class SpaceLink implements AutoCloseable {
         rulesUpgrade.requireCurrentOrAdmin(spec.get());
         Space space = MeridianSpace.open(cluster, spec.get());
         var cursors = Cursors.of(cluster.client(), space.spec());
-        Mirror mirror = space.mirror(cacheBytes(), RoadIndex.TABLES);
+        boundBytes = cacheBytes();
+        Mirror mirror = space.mirror(boundBytes, RoadIndex.TABLES);
         if (regions != null) {
           regions.join(cluster.client(), space, mirror);
         }
@@ -423,7 +438,7 @@ final class SpaceLink implements AutoCloseable {
       log.accept(
           "Cached %,d MiB in %.1f s"
               .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - startNanos) / 1e9));
-      preparation.cached().accept(profiles.allLinks().mapToLong(SpaceLink::cachedBytes).sum());
+      preparation.cached().accept((long) (cachedBytes() / cacheShare));
     }
   }
 

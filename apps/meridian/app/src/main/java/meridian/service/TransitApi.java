@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
+import meridian.heap.HeapBudget;
 import meridian.rules.transit.Message;
 import meridian.rules.transit.TripReport;
 import meridian.transit.gtfs.RealtimeMessage;
@@ -39,7 +40,12 @@ final class TransitApi implements AutoCloseable {
   private static final int LONGEST_NAME = 200;
 
   /** How much more heap a message takes once it is decoded. */
-  private static final long BODY_COPIES = 24;
+  private static final long BODY_COPIES = 16;
+
+  /** What a search that reaches a berth keeps of it, there and back. */
+  private static final long BERTH_BYTES = 256;
+
+  private static final long FEW_BYTES = 1 << 20;
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -50,12 +56,13 @@ final class TransitApi implements AutoCloseable {
   private final TransitLink link;
   private final ExecutorService searches;
   private final ExecutorService writes;
-  private final Tiles tiles = new Tiles();
+  private final Tiles tiles;
   private final LongAdder journeyCount = new LongAdder();
   private final LongAdder reportCount = new LongAdder();
   private volatile long lastMessageMillis;
 
-  TransitApi(SpaceLink roads, TransitLink link, int threads) {
+  TransitApi(SpaceLink roads, TransitLink link, HeapBudget heap, int threads) {
+    tiles = new Tiles(heap.spares);
     this.roads = roads;
     this.link = link;
     searches = pool("journey", threads);
@@ -87,7 +94,7 @@ final class TransitApi implements AutoCloseable {
    * Runs a search at the run that it asks for.
    *
    * @param needsTraffic whether the roads must be fresh too; no traffic changes a walk
-   * @param isLarge whether it must first have room in memory
+   * @param isLarge whether it needs the room of a long job
    */
   private CompletableFuture<Response> search(
       HttpCall call, boolean needsTraffic, boolean isLarge, Function<Surroundings, Response> body) {
@@ -100,8 +107,12 @@ final class TransitApi implements AutoCloseable {
                   ? traffic(call, wanted).thenApply(Optional::of)
                   : CompletableFuture.completedFuture(Optional.empty());
           CompletableFuture<?> ready = traffic;
-          if (isLarge)
-            ready = ready.thenCompose(_ -> call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE));
+          long bytes =
+              (isLarge ? LongJobs.JOB_BYTES : 0)
+                  + BERTH_BYTES * link.latest().map(it -> it.network.berths.count()).orElse(0);
+          if (bytes > FEW_BYTES) {
+            ready = ready.thenCompose(_ -> call.reserve(bytes, LongJobs.PATIENCE));
+          }
           return ready
               .thenCompose(_ -> link.at(call, wanted))
               .thenComposeAsync(
@@ -163,9 +174,7 @@ final class TransitApi implements AutoCloseable {
     return roads.admitChange(
         call,
         () ->
-            call.reserve(
-                    Math.min(LongJobs.JOB_BYTES, BODY_COPIES * call.body().length),
-                    LongJobs.PATIENCE)
+            reserveFor(call)
                 .thenApplyAsync(
                     _ -> RealtimeMessage.parse(call.body(), roads.clock.epochMillis() / 1000),
                     writes)
@@ -194,11 +203,6 @@ final class TransitApi implements AutoCloseable {
       return link.at(call, new Freshness(false, OptionalLong.empty(), PATIENCE))
           .thenComposeAsync(fresh -> post(call, message, feed, ttl, fresh, true), writes);
     }
-    if (!checked.entities().isEmpty() && served.source().isFull()) {
-      return writer.refuse(
-          RefusalFields.noRoom(
-              "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl"));
-    }
     var tuple =
         new Message(
             TransitSpace.hash(feed),
@@ -206,7 +210,19 @@ final class TransitApi implements AutoCloseable {
             roads.clock.epochMillis(),
             ttl,
             checked.entities());
+    if (!served.source().hasRoomFor(tuple)) {
+      return writer.refuse(
+          RefusalFields.noRoom(
+              "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl"));
+    }
     return writer.save(tuple, checked.rejected(), served.live().run);
+  }
+
+  /** The line grants at most half of the room, and others must know of the rest too. */
+  private static CompletableFuture<Void> reserveFor(HttpCall call) {
+    long bytes = BODY_COPIES * call.body().length;
+    return call.reserve(bytes, LongJobs.PATIENCE)
+        .thenRun(() -> call.charge().add(Math.max(0, bytes - call.charge().bytes())));
   }
 
   /** The timetables in which to look for a message's ids. */
@@ -264,7 +280,7 @@ final class TransitApi implements AutoCloseable {
   }
 
   boolean isServing() {
-    return link.latest().isPresent();
+    return link.latest().isPresent() || link.isMakingRoom();
   }
 
   TransitHealth health() {

@@ -19,7 +19,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.graph.BadInputException;
+import meridian.heap.HeapBudget;
 import meridian.transit.network.Live;
+import meridian.transit.store.NoRoomException;
 import meridian.transit.store.TransitHealth;
 import meridian.transit.store.TransitMirror;
 import meridian.transit.store.TransitSpace;
@@ -40,6 +42,7 @@ final class TransitLink implements AutoCloseable {
 
   private final Blackboard cluster;
   private final String name;
+  private final HeapBudget heap;
   private final Consumer<String> log;
   private final Thread follower =
       Thread.ofPlatform().daemon().name("follow-timetables").unstarted(this::follow);
@@ -48,13 +51,15 @@ final class TransitLink implements AutoCloseable {
   private final CompletableFuture<Boolean> firstRound = new CompletableFuture<>();
   private volatile @Nullable Served served;
   private volatile boolean isWanted;
+  private volatile boolean isMakingRoom;
   private volatile boolean closed;
   private volatile @Nullable TransitMirror open;
   private volatile Optional<String> refusal = Optional.empty();
   private int lossCount;
   private String trouble = "";
 
-  TransitLink(Blackboard cluster, String mapSpace, Consumer<String> log) {
+  TransitLink(Blackboard cluster, String mapSpace, HeapBudget heap, Consumer<String> log) {
+    this.heap = heap;
     this.cluster = cluster;
     this.name = TransitSpace.beside(mapSpace);
     this.log = log;
@@ -169,10 +174,9 @@ final class TransitLink implements AutoCloseable {
     }
     try {
       TransitMirror now = reopened(open == null && !early.isEmpty());
-      Served last = served;
       if (now == null) {
         answer(early, notLoaded());
-      } else if (last == null || last.live().run < now.mirror.latest().version()) {
+      } else if (isBehind(now)) {
         publish(new Served(now, now.newest(), now.health()));
         trouble = "";
       }
@@ -180,6 +184,10 @@ final class TransitLink implements AutoCloseable {
     } catch (BlackboardException | CompletionException e) {
       report(e);
       if (served == null) answer(early, e);
+    } catch (NoRoomException e) {
+      report(e);
+      refusal = Optional.of(trouble);
+      answer(early, HttpError.unavailable(String.valueOf(e.getMessage())));
     } catch (BadInputException e) {
       report(e);
       served = null;
@@ -188,7 +196,24 @@ final class TransitLink implements AutoCloseable {
       if (!closed) LOG.log(System.Logger.Level.ERROR, "following the timetables failed", e);
       forget();
       answer(early, e);
+    } finally {
+      isMakingRoom = false;
     }
+  }
+
+  private void withdraw() {
+    isMakingRoom = true;
+    served = null;
+  }
+
+  /** Whether requests wait for a run that has no room beside the last. */
+  boolean isMakingRoom() {
+    return isMakingRoom;
+  }
+
+  private boolean isBehind(TransitMirror source) {
+    Served last = served;
+    return last == null || last.live().run < source.mirror.latest().version();
   }
 
   private void report(RuntimeException problem) {
@@ -212,7 +237,7 @@ final class TransitLink implements AutoCloseable {
       forget();
     }
     if (open == null && spec.isPresent()) {
-      var fresh = new TransitMirror(cluster, spec.get());
+      var fresh = new TransitMirror(cluster, spec.get(), heap, this::withdraw);
       open = fresh;
       lossCount = losses(fresh);
       fresh.mirror.beforeEachView(_ -> news.release());

@@ -26,15 +26,24 @@ public final class Berths {
   private final Map<Berth, Integer> numbers = new HashMap<>();
   private final int[][] atStop;
 
-  /** For each stop that rules name, the rules from it to each other one, most specific first. */
-  private final Map<Integer, Map<Integer, List<Entry.Transfer>>> rules = new HashMap<>();
+  private final Stops stops;
+
+  /** All the rules, most specific first. */
+  private final List<Entry.Transfer> ranked = new ArrayList<>();
+
+  /**
+   * For each stop or station that rules name, the ranks of those from it to each other one. A rule
+   * between two stations is here once, however many pairs of platforms it covers.
+   */
+  private final Map<Integer, Map<Integer, List<Integer>>> ranks = new HashMap<>();
 
   Berths(List<Part> parts, Stops stops) {
+    this.stops = stops;
     stopCount = stops.count();
     for (Part part : parts) {
       part.timetable.transfers().stream()
           .sorted(Comparator.comparingInt(rule -> -specificity(rule, part)))
-          .forEach(rule -> add(rule, part, stops));
+          .forEach(rule -> add(rule, part));
     }
     Map<Integer, IntArrayList> more = new HashMap<>();
     for (int berth = stopCount; berth < count(); berth++) {
@@ -54,21 +63,20 @@ public final class Berths {
         .sum();
   }
 
-  private void add(Entry.Transfer rule, Part part, Stops stops) {
-    for (int from : stops.withPlatforms(part.firstStop + rule.from().stop())) {
-      singleOut(from, rule.from(), part);
-      for (int to : stops.withPlatforms(part.firstStop + rule.to().stop())) {
-        singleOut(to, rule.to(), part);
-        rulesOf(from, to).add(rule);
-        rulesOf(to, from);
-      }
-    }
+  private void add(Entry.Transfer rule, Part part) {
+    int from = part.firstStop + rule.from().stop();
+    int to = part.firstStop + rule.to().stop();
+    stops.withPlatforms(from).forEach(it -> singleOut(it, rule.from(), part));
+    stops.withPlatforms(to).forEach(it -> singleOut(it, rule.to(), part));
+    ranksOf(from, to).add(ranked.size());
+    ranksOf(to, from);
+    ranked.add(rule);
   }
 
-  private List<Entry.Transfer> rulesOf(int from, int to) {
-    return rules
-        .computeIfAbsent(from, _ -> new HashMap<>())
-        .computeIfAbsent(to, _ -> new ArrayList<>());
+  private List<Integer> ranksOf(int from, int to) {
+    return ranks
+        .computeIfAbsent(from, _ -> new HashMap<>(2))
+        .computeIfAbsent(to, _ -> new ArrayList<>(0));
   }
 
   private void singleOut(int stop, Side side, Part part) {
@@ -105,8 +113,31 @@ public final class Berths {
     return side.trip() != NONE ? side.trip() == it.trip() : side.route() == it.route();
   }
 
-  /** The rules for changing from a stop. It has a key for every stop with rules either way. */
-  Map<Integer, List<Entry.Transfer>> rulesFrom(int stop) {
-    return rules.getOrDefault(stop, Map.of());
+  /** The stops with which one has rules, either way. Some may be given twice. */
+  List<Integer> joinedTo(int stop) {
+    List<Integer> found = new ArrayList<>();
+    for (int named : namesOf(stop)) {
+      ranksFrom(named).keySet().forEach(other -> found.addAll(stops.withPlatforms(other)));
+    }
+    return found;
+  }
+
+  /** The rules for changing from one stop to another, most specific first. */
+  List<Entry.Transfer> rules(int from, int to) {
+    List<Integer> found = new ArrayList<>();
+    for (int one : namesOf(from)) {
+      for (int other : namesOf(to)) found.addAll(ranksFrom(one).getOrDefault(other, List.of()));
+    }
+    return found.isEmpty() ? List.of() : found.stream().sorted().map(ranked::get).toList();
+  }
+
+  private Map<Integer, List<Integer>> ranksFrom(int named) {
+    return ranks.getOrDefault(named, Map.of());
+  }
+
+  /** A rule covers a stop if it names it, or its station. */
+  private int[] namesOf(int stop) {
+    int station = stops.station(stop);
+    return station == stop ? new int[] {stop} : new int[] {stop, station};
   }
 }

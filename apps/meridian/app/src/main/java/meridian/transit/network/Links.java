@@ -1,18 +1,23 @@
 package meridian.transit.network;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import meridian.heap.Sizes;
+import meridian.heap.Spare;
+import meridian.heap.Spares;
 import meridian.rules.transit.Entry;
 
-/** The stops to which one can change from each. They are found when first needed, and kept. */
+/** The stops to which one can change from each. They are kept while there is room. */
 public final class Links {
+  private static final int LINK_BYTES = 56;
+
   /**
-   * A way between two stops.
+   * A way between two stops that the feed joins. It may serve even one who will not walk so far.
    *
    * @param isWithin whether they are one stop, or share a station
    * @param outward the feed's rules for going to {@code stop}, most specific first
@@ -23,60 +28,96 @@ public final class Links {
       int metres,
       boolean isWithin,
       List<Entry.Transfer> outward,
-      List<Entry.Transfer> inward) {
-    /** Whether it may serve even one who will not walk so far. */
-    public boolean isStated() {
-      return isWithin || !outward.isEmpty() || !inward.isEmpty();
+      List<Entry.Transfer> inward) {}
+
+  /** The ways from one stop. */
+  public final class Ways extends Spare {
+    public final Link[] stated;
+
+    /** The other stops within the limit, and perhaps some beyond, with the nearest first. */
+    public final int[] walkedStops;
+
+    public final char[] walkedMetres;
+
+    private final int from;
+    private final int limit;
+    private final Object ground;
+
+    /** Each walk has its metres in the high half, and its stop in the low. */
+    private Ways(int from, int limit, Object ground, Link[] stated, long[] walks) {
+      this.from = from;
+      this.limit = limit;
+      this.ground = ground;
+      this.stated = stated;
+      Arrays.sort(walks);
+      walkedStops = new int[walks.length];
+      walkedMetres = new char[walks.length];
+      for (int i = 0; i < walks.length; i++) {
+        walkedStops[i] = (int) walks[i];
+        walkedMetres[i] = (char) (walks[i] >> Integer.SIZE);
+      }
+    }
+
+    private long sizeBytes() {
+      long bytes = LINK_BYTES + Sizes.of(walkedStops) + Sizes.ofArray(walkedMetres.length, 2);
+      for (Link link : stated) {
+        int rules = link.outward().size() + link.inward().size();
+        bytes += LINK_BYTES + (rules == 0 ? 0 : LINK_BYTES + Sizes.ofArray(rules, Long.BYTES));
+      }
+      return bytes;
+    }
+
+    @Override
+    protected void evict() {
+      known.compareAndSet(from, this, null);
     }
   }
-
-  private record Known(Object ground, int limit, Link[] links) {}
 
   private final Stops stops;
   private final Berths berths;
-  private final AtomicReferenceArray<Known> known;
+  private final Spares.Group spares;
+  private final AtomicReferenceArray<Ways> known;
 
-  Links(Stops stops, Berths berths) {
+  Links(Stops stops, Berths berths, Spares.Group spares) {
     this.stops = stops;
     this.berths = berths;
+    this.spares = spares;
     known = new AtomicReferenceArray<>(stops.count());
   }
 
-  /** The stated ones, and then by their length all within the limit, and perhaps some beyond. */
-  public Link[] of(int stop, int limit, Footways footways) {
-    Known kept = known.get(stop);
-    if (kept == null || kept.limit() < limit || !kept.ground().equals(footways.ground())) {
-      kept = new Known(footways.ground(), limit, find(stop, limit, footways));
-      known.set(stop, kept);
+  /** The limit is in metres, of which a {@code char} must hold as many. */
+  public Ways of(int stop, int limit, Footways footways) {
+    Ways kept = known.get(stop);
+    if (kept == null || kept.limit < limit || !kept.ground.equals(footways.ground())) {
+      kept = find(stop, limit, footways);
+      spares.keep(kept, kept.sizeBytes(), known.getAndSet(stop, kept));
     }
-    return kept.links();
+    kept.use();
+    return kept;
   }
 
-  private Link[] find(int stop, int limit, Footways footways) {
+  private Ways find(int stop, int limit, Footways footways) {
     Position here = stops.position(stop);
-    Map<Integer, List<Entry.Transfer>> rules = berths.rulesFrom(stop);
-    Set<Integer> others = new TreeSet<>(stops.near(here, limit));
-    others.addAll(rules.keySet());
-    others.addAll(stops.withPlatforms(stops.station(stop)));
-    int[] walked = footways.metres(here, others.stream().map(stops::position).toList(), limit);
-    List<Link> links = new ArrayList<>();
-    int place = 0;
-    for (int other : others) {
-      int metres = walked[place++];
-      boolean isWithin = stops.station(other) == stops.station(stop);
-      // What a feed joins has a way of its own, which the streets need not show.
-      boolean isStated = isWithin || rules.containsKey(other);
-      if (isStated || metres <= limit) {
-        links.add(
-            new Link(
-                other,
-                isStated ? here.metresTo(stops.position(other)) : metres,
-                isWithin,
-                rules.getOrDefault(other, List.of()),
-                berths.rulesFrom(other).getOrDefault(stop, List.of())));
-      }
+    // What a feed joins has a way of its own, which the streets need not show.
+    Set<Integer> joined = new TreeSet<>(berths.joinedTo(stop));
+    joined.addAll(stops.withPlatforms(stops.station(stop)));
+    List<Link> stated = new ArrayList<>();
+    for (int other : joined) {
+      stated.add(
+          new Link(
+              other,
+              here.metresTo(stops.position(other)),
+              stops.station(other) == stops.station(stop),
+              berths.rules(stop, other),
+              berths.rules(other, stop)));
     }
-    links.sort(Comparator.comparingInt(link -> link.isStated() ? -1 : link.metres()));
-    return links.toArray(Link[]::new);
+    List<Integer> near = stops.near(here, limit);
+    near.removeIf(joined::contains);
+    int[] metres = footways.metres(here, near.stream().map(stops::position).toList(), limit);
+    var walks = new LongArrayList(metres.length);
+    for (int i = 0; i < metres.length; i++) {
+      if (metres[i] <= limit) walks.add((long) metres[i] << Integer.SIZE | near.get(i));
+    }
+    return new Ways(stop, limit, footways.ground(), stated.toArray(Link[]::new), walks.toArray());
   }
 }

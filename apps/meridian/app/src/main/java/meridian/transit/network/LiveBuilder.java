@@ -1,6 +1,7 @@
 package meridian.transit.network;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -12,21 +13,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.graph.BadInputException;
+import meridian.heap.Sizes;
 import meridian.rules.transit.Message;
 import meridian.rules.transit.News;
 import meridian.rules.transit.TripReport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes each run's {@link Live} from the last one and the reports that differ. One thread uses it.
+ * Makes each run's {@link Live} from the last one and the reports that differ. One thread changes
+ * it.
  */
 public final class LiveBuilder {
   private static final int REPORT_BYTES = 200;
   private static final int DETOUR_BYTES = 1000;
 
+  /** Edits hold the reports that have gone, so no more than this wait for the next run. */
+  private static final int MOST_EDITS = 20_000;
+
   private record Edit(List<Placement> gone, List<Placement> come) {}
 
-  private final Network network;
+  public final Network network;
 
   /**
    * By feed and entity, those that fit the network. What they said is not kept, since the collector
@@ -42,6 +48,7 @@ public final class LiveBuilder {
   private Schedule[] schedules;
   private Live.Detours detours = new Live.Detours(List.of(), new Visits(List.of(), 0), Set.of());
   private boolean hasUnusualChanged;
+  private int editCount;
   private int count;
   private long bytes;
 
@@ -59,14 +66,14 @@ public final class LiveBuilder {
     return bytes;
   }
 
-  public void put(int feed, long entity, long order, TripReport says) {
+  public synchronized void put(int feed, long entity, long order, TripReport says) {
     Placement now = placed(says, order);
     drop(now == null ? entitiesOf(feed).remove(entity) : entitiesOf(feed).put(entity, now));
     note(now, true);
   }
 
   /** Does to its reports what the rules have done to theirs. */
-  public void apply(News.Event event) {
+  public synchronized void apply(News.Event event) {
     switch (event) {
       case News.Posted(
               int feed,
@@ -92,6 +99,20 @@ public final class LiveBuilder {
         }
       }
     }
+    if (editCount > MOST_EDITS) settle();
+  }
+
+  /** Whether a feed would have more reports after a message than it has. Any thread may ask. */
+  public synchronized boolean wouldGrow(int feed, boolean isFull, List<Message.Entity> entities) {
+    LongObjectHashMap<Placement> known = held.getOrDefault(feed, new LongObjectHashMap<>());
+    long growth = isFull ? -known.size() : 0;
+    var seen = new LongHashSet();
+    for (Message.Entity entity : entities.reversed()) {
+      if (!seen.add(entity.id())) continue;
+      if (entity.report().isPresent()) growth++;
+      if (!isFull && known.containsKey(entity.id())) growth--;
+    }
+    return growth > 0;
   }
 
   private LongObjectHashMap<Placement> entitiesOf(int feed) {
@@ -104,9 +125,12 @@ public final class LiveBuilder {
 
   private static long bytesOf(Placement placement) {
     Run run = placement.run();
-    if (run == null) return REPORT_BYTES;
+    long own =
+        REPORT_BYTES
+            + (placement.subject() instanceof Placement.Unplanned it ? Sizes.of(it.trip()) : 0);
+    if (run == null) return own;
     long events = run.times().length;
-    return REPORT_BYTES
+    return own
         + (placement.detour() != null
             ? DETOUR_BYTES + 16 * events
             : run.times() == run.timing() ? events : 5 * events);
@@ -125,6 +149,7 @@ public final class LiveBuilder {
   private void note(@Nullable Placement placement, boolean comes) {
     if (placement == null) return;
     count += comes ? 1 : -1;
+    editCount++;
     bytes += comes ? bytesOf(placement) : -bytesOf(placement);
     if (placement.subject() instanceof Placement.Planned(int course, int _, int _)) {
       if (!edits.containsKey(course))
@@ -136,14 +161,20 @@ public final class LiveBuilder {
   }
 
   public Live build(long run) {
+    settle();
+    if (hasUnusualChanged) detours = detours();
+    hasUnusualChanged = false;
+    return new Live(network, run, count, schedules, detours);
+  }
+
+  private void settle() {
     if (!edits.isEmpty()) schedules = schedules.clone();
     for (var edit : edits) {
       schedules[edit.key] = schedules[edit.key].changed(edit.value.gone(), edit.value.come());
     }
-    if (hasUnusualChanged || unusual.stream().anyMatch(this::mayHaveNewRival)) detours = detours();
+    hasUnusualChanged = hasUnusualChanged || unusual.stream().anyMatch(this::mayHaveNewRival);
     edits.release();
-    hasUnusualChanged = false;
-    return new Live(network, run, count, schedules, detours);
+    editCount = 0;
   }
 
   private boolean mayHaveNewRival(Placement placement) {
@@ -160,7 +191,7 @@ public final class LiveBuilder {
     for (Placement each : newest.values()) {
       Course detour = each.detour();
       if (detour != null && !isOutranked(each)) {
-        own.add(Schedule.planned(detour).changed(List.of(), List.of(each)));
+        own.add(Schedule.planned(detour, null).changed(List.of(), List.of(each)));
       }
     }
     return new Live.Detours(own, new Visits(own, schedules.length), newest.keySet());

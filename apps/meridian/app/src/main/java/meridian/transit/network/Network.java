@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import meridian.heap.Spares;
 import meridian.rules.transit.Entry;
 import meridian.transit.Timetable;
+import org.jspecify.annotations.Nullable;
 
 /** Some timetables as one whole, as they are planned. Any thread may read it. */
 public final class Network {
@@ -19,11 +21,13 @@ public final class Network {
   public final Links links;
   final List<Schedule> schedules = new ArrayList<>();
   final Visits visits;
+  private final Spares.Group spares;
 
   final LongObjectHashMap<Part> partsByLineage = new LongObjectHashMap<>();
 
   /** Takes the timetables by their lineages. */
-  public Network(Map<Long, Timetable> timetables) {
+  public Network(Map<Long, Timetable> timetables, Spares spares) {
+    this.spares = spares.group();
     int firstStop = 0;
     for (var each : timetables.entrySet()) {
       parts.add(new Part(each.getValue(), each.getKey(), firstStop));
@@ -32,9 +36,18 @@ public final class Network {
     }
     stops = new Stops(parts);
     berths = new Berths(parts, stops);
-    links = new Links(stops, berths);
+    links = new Links(stops, berths, this.spares);
     parts.forEach(this::addCourses);
     visits = new Visits(schedules, 0);
+  }
+
+  public @Nullable Part partOf(long lineage) {
+    return partsByLineage.get(lineage);
+  }
+
+  /** Gives up its spares, which would keep it in memory. It can still be searched. */
+  public void retire() {
+    spares.close();
   }
 
   /** Where vehicles call at a stop or station. Some feeds have them call at the station itself. */
@@ -69,7 +82,8 @@ public final class Network {
     drafts.forEach((calls, draft) -> {
       draft.runs().sort(Comparator.comparingInt(Run::start));
       schedules.add(
-          Schedule.planned(new Course(part, calls.array(), draft.runs().toArray(Run[]::new))));
+          Schedule.planned(
+              new Course(part, calls.array(), draft.runs().toArray(Run[]::new)), spares));
     });
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import meridian.rules.transit.Entry;
 import meridian.transit.Timetable;
+import org.jspecify.annotations.Nullable;
 
 /** One of a network's timetables, with its ids. Its stops have the network's numbers. */
 public final class Part {
@@ -55,6 +56,12 @@ public final class Part {
 
   int trip(String id) {
     return trips.getOrDefault(id, NONE);
+  }
+
+  /** Its own copy of a trip's id, for the next edition to share. */
+  public @Nullable String ownTripId(String id) {
+    int number = trip(id);
+    return number == NONE ? null : timetable.trips().get(number).id();
   }
 
   List<Entry.Trip> tripsOf(int route) {

@@ -5,8 +5,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import meridian.heap.Sizes;
+import meridian.heap.Spare;
+import meridian.heap.Spares;
 import meridian.transit.ServiceDays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +19,25 @@ public final class Schedule {
   private static final int KEPT_DAYS = 8;
   private static final int FEW = 16;
 
-  private record Day(int day, Convoy[] convoys) {}
+  private static final int CONVOY_BYTES = 64;
+  private static final Convoy[] NO_CONVOYS = {};
+
+  private final class Day extends Spare {
+    private final int day;
+
+    /** Null if no report is about this day, which is then the plan's. */
+    private final Convoy @Nullable [] convoys;
+
+    Day(int day, Convoy @Nullable [] convoys) {
+      this.day = day;
+      this.convoys = convoys;
+    }
+
+    @Override
+    protected void evict() {
+      days.compareAndSet(slotOf(day), this, null);
+    }
+  }
 
   public final Course course;
 
@@ -26,10 +48,20 @@ public final class Schedule {
 
   final Placement[] reports;
   private final @Nullable Schedule plan;
+
+  /** Null under reports, whose few days go with them, and are counted with them. */
+  private final Spares.@Nullable Group spares;
+
   private final AtomicReferenceArray<Day> days = new AtomicReferenceArray<>(KEPT_DAYS);
 
   private Schedule(
-      Course course, Placement[] reports, @Nullable Schedule plan, int earliest, int latest) {
+      Course course,
+      Placement[] reports,
+      @Nullable Schedule plan,
+      Spares.@Nullable Group spares,
+      int earliest,
+      int latest) {
+    this.spares = spares;
     this.course = course;
     this.reports = reports;
     this.plan = plan;
@@ -37,14 +69,14 @@ public final class Schedule {
     this.latest = latest;
   }
 
-  static Schedule planned(Course course) {
+  static Schedule planned(Course course, Spares.@Nullable Group spares) {
     int earliest = Integer.MAX_VALUE;
     int latest = Integer.MIN_VALUE;
     for (Run run : course.planned()) {
       earliest = Math.min(earliest, run.time(0));
       latest = Math.max(latest, run.end());
     }
-    return new Schedule(course, new Placement[0], null, earliest, latest);
+    return new Schedule(course, new Placement[0], null, spares, earliest, latest);
   }
 
   /** The same with some of its reports gone, and others come. */
@@ -64,7 +96,7 @@ public final class Schedule {
       }
     }
     return new Schedule(
-        course, count == now.length ? now : Arrays.copyOf(now, count), planned, first, last);
+        course, count == now.length ? now : Arrays.copyOf(now, count), planned, null, first, last);
   }
 
   /** Returns how many are left. It reads none of the reports, which lie all over the heap. */
@@ -90,15 +122,30 @@ public final class Schedule {
   }
 
   public Convoy[] on(int day) {
-    Day kept = days.get(day & (KEPT_DAYS - 1));
-    if (kept == null || kept.day() != day) {
+    if (plan == null && course.planned().length == 0) return NO_CONVOYS;
+    Day kept = days.get(slotOf(day));
+    if (kept == null || kept.day != day) {
       kept = new Day(day, workOut(day));
-      days.set(day & (KEPT_DAYS - 1), kept);
+      Day replaced = days.getAndSet(slotOf(day), kept);
+      if (spares != null) spares.keep(kept, bytesOf(kept.convoys), replaced);
     }
-    return kept.convoys();
+    kept.use();
+    return kept.convoys != null ? kept.convoys : Objects.requireNonNull(plan).on(day);
   }
 
-  private Convoy[] workOut(int day) {
+  private static int slotOf(int day) {
+    return day & (KEPT_DAYS - 1);
+  }
+
+  private static long bytesOf(Convoy @Nullable [] convoys) {
+    long bytes = Sizes.ofArray(0, Long.BYTES);
+    for (Convoy convoy : Objects.requireNonNullElse(convoys, NO_CONVOYS)) {
+      bytes += CONVOY_BYTES + (long) Long.BYTES * convoy.runs().length;
+    }
+    return bytes;
+  }
+
+  private Convoy @Nullable [] workOut(int day) {
     Run[] planned = course.planned();
     @Nullable Placement[] newest = new Placement[planned.length];
     List<Run> runs = new ArrayList<>(planned.length);
@@ -113,7 +160,7 @@ public final class Schedule {
         if (rival == null || rival.order() < report.order()) newest[run] = report;
       }
     }
-    if (!isReported && plan != null) return plan.on(day);
+    if (!isReported && plan != null) return null;
     var calendars = course.part().timetable.calendars();
     for (int i = 0; i < planned.length; i++) {
       Placement report = newest[i];

@@ -5,6 +5,7 @@ import meridian.rules.transit.Entry.Transfer;
 import meridian.transit.network.Berths;
 import meridian.transit.network.Footways;
 import meridian.transit.network.Links.Link;
+import meridian.transit.network.Links.Ways;
 import meridian.transit.network.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -27,35 +28,46 @@ final class Changes {
     this.terms = terms;
   }
 
-  private Link[] links(int stop) {
+  private Ways ways(int stop) {
     return network.links.of(stop, terms.walkMetres(), terms.footways());
   }
 
-  private boolean isBeyond(Link link) {
-    return link.metres() > terms.walkMetres() && !link.isStated();
+  private void walk(Ways ways, Visitor visitor) {
+    for (int i = 0; i < ways.walkedStops.length; i++) {
+      if (ways.walkedMetres[i] > terms.walkMetres()) break;
+      visitor.reach(ways.walkedStops[i], Footways.seconds(ways.walkedMetres[i]));
+    }
   }
 
   /** The berths to which one can change from this one, or if not {@code outward}, from which. */
   void fromBerth(int berth, boolean outward, Visitor visitor) {
-    for (Link link : links(berths.stop(berth))) {
-      if (isBeyond(link)) break;
+    Ways ways = ways(berths.stop(berth));
+    for (Link link : ways.stated) {
       List<Transfer> rules = rules(link, berth, outward);
       for (int other : berths.at(link.stop())) {
         int seconds = seconds(link, firstFor(other, rules, outward), terms.changeSeconds());
         if (seconds != IMPOSSIBLE) visitor.reach(other, seconds);
       }
     }
+    walk(
+        ways,
+        (stop, seconds) -> {
+          for (int other : berths.at(stop)) {
+            visitor.reach(other, Math.max(terms.changeSeconds(), seconds));
+          }
+        });
   }
 
   /** The same between stops, for a rider who has not ridden yet or will ride no more. */
   void fromStop(int stop, boolean outward, Visitor visitor) {
-    for (Link link : links(stop)) {
-      if (isBeyond(link)) break;
+    Ways ways = ways(stop);
+    for (Link link : ways.stated) {
       Transfer rule = firstFor(link.stop(), rules(link, stop, outward), outward);
       boolean isAssured = rule != null && rule.kind() == Transfer.Kind.ASSURED;
       int seconds = isAssured ? Footways.seconds(link.metres()) : seconds(link, rule, 0);
       if (seconds != IMPOSSIBLE && link.stop() != stop) visitor.reach(link.stop(), seconds);
     }
+    walk(ways, visitor);
   }
 
   private List<Transfer> rules(Link link, int berth, boolean outward) {

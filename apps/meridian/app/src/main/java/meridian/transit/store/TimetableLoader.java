@@ -180,9 +180,16 @@ public final class TimetableLoader {
         + switch (entry) {
           case Entry.Pattern pattern -> 2 * pattern.stops().length;
           case Entry.Timing timing -> timing.times().length;
-          case Entry.Trip trip -> trip.starts().length;
+          case Entry.Trip trip -> trip.starts().length + longText(trip.id(), trip.headsign());
           case Entry.Calendar days -> days.added().length + days.removed().length;
-          case Entry.Stop _, Entry.Route _, Entry.Transfer _ -> 0;
+          case Entry.Stop stop -> longText(stop.id(), stop.name());
+          case Entry.Route route -> longText(route.id(), route.name());
+          case Entry.Transfer _ -> 0;
         };
+  }
+
+  /** The weight of an entry covers text of the usual length. */
+  private static int longText(String id, String name) {
+    return Math.max(0, (id.length() + name.length()) / Integer.BYTES - 32);
   }
 }

@@ -5,76 +5,119 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.time.ZoneId;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
-import meridian.graph.BadInputException;
+import meridian.heap.HeapBudget;
 import meridian.rules.transit.Edition;
 import meridian.rules.transit.Entry;
+import meridian.rules.transit.Message;
 import meridian.rules.transit.News;
 import meridian.rules.transit.Page;
 import meridian.rules.transit.Report;
+import meridian.rules.transit.ReportRules.Feed;
 import meridian.rules.transit.Shelf;
 import meridian.rules.transit.Tally;
 import meridian.transit.Timetable;
 import meridian.transit.network.Live;
 import meridian.transit.network.LiveBuilder;
 import meridian.transit.network.Network;
+import meridian.transit.store.EditionReader.Weighed;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a space's timetables and reports in memory, and gives each run in a searchable form. */
 public final class TransitMirror implements AutoCloseable {
-  private static final long MOST_NEWS_BEHIND = 100_000;
+  /** What the largest message takes once it is decoded. */
+  private static final long MESSAGE_BYTES = 150 << 20;
 
-  /** The road's cache takes two fifths of the heap. */
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() * 3 / 10;
+  /** The same for an entity with over a hundred calls, and for the largest news of an expiry. */
+  private static final long ENTITY_BYTES = 25 << 10;
 
-  /** What a page takes once it is part of a network. */
-  private static final long PAGE_BYTES = 600 << 10;
+  private static final long EXPIRY_BYTES = 25 << 10;
+
+  /** Most pages take a megabyte, but the loader of 0.7.0 did not count their text. */
+  private static final long ROOM_PER_PAGE_BYTES = 64 << 20;
+
+  private static final Duration RETRY_OF_REPORTS = Duration.ofSeconds(5);
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(60);
 
   public final Space space;
   public final Mirror mirror;
-  private Map<Edition, Timetable> timetables = Map.of();
-  private volatile List<Edition> served = List.of();
+  private final HeapBudget heap;
+  private final Runnable withdraw;
+  private Map<Edition, Weighed> timetables = Map.of();
+  private List<Edition> served = List.of();
+  private volatile long timetableBytes;
   private volatile long reportBytes;
   private volatile TransitHealth health = TransitHealth.SOUND;
 
   /** The first that the builder lacks, or negative until it has read the reports. */
   private long nextNews = -1;
 
-  private LiveBuilder builder = new LiveBuilder(new Network(Map.of()));
+  /** No entity of the news that the builder lacks has a lower order. */
+  private long nextOrder;
 
-  public TransitMirror(Blackboard cluster, SpaceInfo spec) {
+  private volatile LiveBuilder builder;
+
+  /** The last run that was given out, unless it has been withdrawn. */
+  private @Nullable Live given;
+
+  private long givenReportBytes;
+
+  /** What only that run still holds. */
+  private long formerTimetableBytes;
+
+  private long formerReportBytes;
+
+  private List<Edition> tooLarge = List.of();
+  private long tooLargeBytes;
+  private long tooManyReportBytes;
+  private long retryNanos = System.nanoTime();
+
+  /** {@code withdraw} must let go of the last run, whose room the next one needs. */
+  public TransitMirror(Blackboard cluster, SpaceInfo spec, HeapBudget heap, Runnable withdraw) {
+    this.heap = heap;
+    this.withdraw = withdraw;
+    builder = new LiveBuilder(new Network(Map.of(), heap.spares));
     space = TransitSpace.open(cluster, spec);
-    // Nothing stays in it but the shelf and the tally, so it needs no limit.
+    // Nothing stays in it but the shelf, the tally and the feeds, so it needs no limit.
     mirror =
         space.mirror(
             Long.MAX_VALUE / 8,
-            List.of(Shelf.class, Page.class, Tally.class, News.class, Report.class));
+            List.of(Shelf.class, Page.class, Tally.class, News.class, Report.class, Feed.class));
     mirror.releaseViewsAfter(Duration.ofSeconds(1));
   }
 
-  /** The newest run that the mirror has. One thread calls this, and it may wait for the cluster. */
+  /**
+   * The newest run that the mirror has. One thread calls this, and it may wait for the cluster.
+   *
+   * @throws NoRoomException if it does not fit
+   */
   public Live newest() {
     while (true) {
       MirrorView view = mirror.latest();
       health = TransitHealth.of(view);
       List<Edition> wanted =
           Objects.requireNonNullElse(view.get(Shelf.class, Shelf.KEY), Shelf.EMPTY).served();
-      long news =
-          Objects.requireNonNullElse(view.get(Tally.class, Tally.KEY), Tally.NOTHING).news();
-      if (!wanted.equals(served)) {
-        keeping(view, () -> switchTo(wanted, view));
-      } else if (nextNews >= 0 && catchUp(view, news)) {
-        reportBytes = builder.bytes();
-        return builder.build(view.version());
-      } else {
-        keeping(view, () -> readReports(view, news));
+      Tally tally = Objects.requireNonNullElse(view.get(Tally.class, Tally.KEY), Tally.NOTHING);
+      try {
+        if (!wanted.equals(served)) {
+          keeping(view, () -> switchTo(wanted, view));
+        } else if (nextNews >= 0 && catchUp(view, tally)) {
+          return give(builder.build(view.version()));
+        } else {
+          keeping(view, () -> readReports(view, tally));
+        }
+      } finally {
+        charge(0);
       }
     }
   }
@@ -82,6 +125,16 @@ public final class TransitMirror implements AutoCloseable {
   /** Of the last run that {@link #newest} has looked at. */
   public TransitHealth health() {
     return health;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Live give(Live live) {
+    if (given != null && given.network != live.network) given.network.retire();
+    given = live;
+    givenReportBytes = reportBytes;
+    formerTimetableBytes = 0;
+    formerReportBytes = 0;
+    return live;
   }
 
   private static void keeping(MirrorView view, Runnable longRead) {
@@ -93,21 +146,40 @@ public final class TransitMirror implements AutoCloseable {
     }
   }
 
-  /** False if some of the news is no longer kept. */
-  private boolean catchUp(MirrorView view, long end) {
-    if (end - nextNews > MOST_NEWS_BEHIND) return false;
-    long[] keys = LongStream.range(nextNews, end).toArray();
+  /**
+   * False if some of the news is no longer kept, or has no room. Its size is known only once it has
+   * been decoded, so it is fetched in as small parts as the worst case needs.
+   */
+  private boolean catchUp(MirrorView view, Tally tally) {
+    while (nextNews < tally.news()) {
+      long left = tally.news() - nextNews;
+      long entityBytes = (tally.entities() - nextOrder) * ENTITY_BYTES;
+      // Requests may take the other half meanwhile.
+      long room = heap.freeBytes() / 2;
+      long count =
+          Math.min(
+              left, Math.max(room / MESSAGE_BYTES, Math.max(0, room - entityBytes) / EXPIRY_BYTES));
+      if (count <= 0) return false;
+      charge(Math.min(MESSAGE_BYTES, entityBytes));
+      if (!applyNews(view, LongStream.range(nextNews, nextNews + count).toArray())) return false;
+      charge(0);
+    }
+    return true;
+  }
+
+  private boolean applyNews(MirrorView view, long[] keys) {
     view.prefetch(News.class, keys);
     try {
-      // All are fetched before any is applied, since the view may not last that long.
-      List<News> all = new ArrayList<>();
       for (long key : keys) {
         News news = view.get(News.class, key);
         if (news == null) return false;
-        all.add(news);
+        builder.apply(news.event());
+        nextNews++;
+        if (news.event() instanceof News.Posted it) {
+          nextOrder = it.firstOrder() + it.entities().size();
+        }
+        weighReports();
       }
-      all.forEach(news -> builder.apply(news.event()));
-      nextNews = end;
       return true;
     } finally {
       view.evict(News.class, keys);
@@ -115,68 +187,161 @@ public final class TransitMirror implements AutoCloseable {
   }
 
   /** One bucket at a time, so that the mirror has hardly any to keep up to date. */
-  private void readReports(MirrorView view, long news) {
-    nextNews = -1;
-    builder = builder.withoutReports();
-    for (long bucket = 0; news > 0 && bucket < Report.BUCKETS; bucket++) {
+  private void readReports(MirrorView view, Tally tally) {
+    if (System.nanoTime() - retryNanos < 0) throw noRoomForReports();
+    startOver(builder.withoutReports());
+    for (long bucket = 0; tally.news() > 0 && bucket < Report.BUCKETS; bucket++) {
       Iterable<Report> reports = view.at(Report.class, bucket);
       view.evict(Report.class, bucket);
       reports.forEach(it -> builder.put(it.feed(), it.entity(), it.order(), it.says()));
+      weighReports();
+      charge(0);
     }
-    nextNews = news;
+    nextNews = tally.news();
+    nextOrder = tally.entities();
   }
 
-  /** Roughly the heap that it takes. */
+  private void startOver(LiveBuilder empty) {
+    builder = empty;
+    nextNews = -1;
+    reportBytes = 0;
+    formerReportBytes = givenReportBytes;
+  }
+
+  /** Reports also come through services that have more room than this one. */
+  private void weighReports() {
+    reportBytes = builder.bytes();
+    long mostBytes = heap.timetablesPeakBytes();
+    if (sizeBytes() > mostBytes) {
+      tooManyReportBytes = sizeBytes();
+      retryNanos = System.nanoTime() + RETRY_OF_REPORTS.toNanos();
+      startOver(builder.withoutReports());
+      throw noRoomForReports();
+    }
+    if (heldBytes() > mostBytes) withdrawGiven();
+  }
+
+  private NoRoomException noRoomForReports() {
+    return new NoRoomException(
+        "the timetables and their reports", 2 * heap.heapFor(tooManyReportBytes));
+  }
+
+  /** Roughly the heap that the newest timetables and reports take. */
   public long sizeBytes() {
-    return bytesOf(served) + reportBytes;
+    return timetableBytes + reportBytes;
   }
 
-  public boolean isFull() {
-    return sizeBytes() > MOST_BYTES;
+  private long heldBytes() {
+    return sizeBytes() + formerTimetableBytes + formerReportBytes;
   }
 
-  private static long bytesOf(List<Edition> editions) {
-    return PAGE_BYTES * editions.stream().mapToLong(Edition::pages).sum();
+  private void charge(long passingBytes) {
+    heap.chargeTimetables(sizeBytes(), heldBytes() - sizeBytes() + passingBytes);
+  }
+
+  /** One that adds no reports always has room. Any thread may ask, and may wait for the cluster. */
+  public boolean hasRoomFor(Message message) {
+    // When reports are read again, the old ones stand beside them.
+    if (sizeBytes() <= heap.assuredTimetableBytes()
+        || sizeBytes() + reportBytes <= heap.timetablesRoomBytes()) {
+      return true;
+    }
+    Feed feed =
+        mirror
+            .latest()
+            .compute(it -> Optional.ofNullable(it.get(Feed.class, Tally.KEY, message.feed())))
+            .join()
+            .orElse(null);
+    return !builder.wouldGrow(
+        feed == null ? Entry.NONE : feed.number(), message.isFull(), message.entities());
   }
 
   private void switchTo(List<Edition> wanted, MirrorView view) {
-    if (bytesOf(wanted) > MOST_BYTES) {
-      throw new BadInputException(
-          "the timetables need a heap of %,d MiB; start the service with more, as with BLACKBOARD_JAVA_OPTS=-Xmx16g"
-              .formatted((bytesOf(wanted) * 4) >> 20));
-    }
-    Map<Edition, Timetable> next = new LinkedHashMap<>();
-    for (Edition edition : wanted) {
-      Timetable known = timetables.get(edition);
-      next.put(edition, known != null ? known : read(edition, view));
-    }
-    Map<Long, Timetable> byLineage = new LinkedHashMap<>();
-    next.forEach((edition, timetable) -> byLineage.put(edition.lineage(), timetable));
-    builder = new LiveBuilder(new Network(byLineage));
-    nextNews = -1;
-    timetables = next;
-    served = wanted;
+    if (wanted.equals(tooLarge)) requireRoom(wanted, tooLargeBytes);
+    if (trySwitch(wanted, view)) return;
+    timetables = new HashMap<>(timetables);
+    timetables.keySet().retainAll(wanted);
+    served = List.of();
+    timetableBytes = timetables.values().stream().mapToLong(Weighed::entryBytes).sum();
+    startOver(new LiveBuilder(new Network(Map.of(), heap.spares)));
+    withdrawGiven();
   }
 
-  private static Timetable read(Edition edition, MirrorView view) {
-    long[] keys = LongStream.range(edition.id(), edition.id() + edition.pages()).toArray();
-    view.prefetch(Page.class, keys);
-    List<Entry> entries = new ArrayList<>();
-    for (long key : keys) {
-      Page page = view.get(Page.class, key);
-      if (page == null) {
-        throw new BadInputException(
-            "part of the timetable %s was lost; load the timetables again with --replace"
-                .formatted(edition.name()));
-      }
-      entries.addAll(page.entries());
+  private void requireRoom(List<Edition> editions, long bytes) {
+    if (bytes > heap.timetablesRoomBytes()) {
+      tooLarge = editions;
+      tooLargeBytes = bytes;
+      throw new NoRoomException("the timetables", heap.heapFor(bytes));
     }
-    view.evict(Page.class, keys);
-    return Timetable.of(edition.name(), ZoneId.of(edition.zone()), entries);
+  }
+
+  /** False if they fit only once the old ones are gone. */
+  private boolean trySwitch(List<Edition> wanted, MirrorView view) {
+    Map<Edition, Weighed> next = new LinkedHashMap<>();
+    long addedBytes = 0;
+    for (Edition edition : wanted) {
+      Weighed known = timetables.get(edition);
+      if (known == null) {
+        int pagesAtOnce = Math.clamp(heap.freeBytes() / ROOM_PER_PAGE_BYTES, 1, 32);
+        var reader = new EditionReader(builder.network.partOf(edition.lineage()), pagesAtOnce);
+        long before = addedBytes;
+        next.put(edition, reader.read(edition, view, bytes -> tryCharge(before + bytes)));
+        addedBytes += reader.addedBytes();
+      } else {
+        next.put(edition, known);
+        addedBytes += known.networkBytes();
+      }
+    }
+    long bytes = next.values().stream().mapToLong(Weighed::bytes).sum();
+    requireRoom(wanted, bytes);
+    if (next.values().stream().anyMatch(it -> it.timetable().isEmpty()) || !tryCharge(addedBytes)) {
+      return false;
+    }
+    Map<Long, Timetable> byLineage = new LinkedHashMap<>();
+    next.forEach((edition, it) -> byLineage.put(edition.lineage(), it.timetable().orElseThrow()));
+    startOver(new LiveBuilder(new Network(byLineage, heap.spares)));
+    formerTimetableBytes =
+        given == null ? 0 : formerTimetableBytes + timetableBytes + addedBytes - bytes;
+    timetableBytes = bytes;
+    timetables = next;
+    served = wanted;
+    retryNanos = System.nanoTime();
+    return true;
+  }
+
+  private boolean tryCharge(long moreBytes) {
+    boolean fits = heldBytes() + moreBytes <= heap.timetablesPeakBytes();
+    if (fits) charge(moreBytes);
+    return fits;
+  }
+
+  /** Returns once the searches that use the last run have ended, as only the collector can tell. */
+  private void withdrawGiven() {
+    WeakReference<?> old = forgetGiven();
+    withdraw.run();
+    long endNanos = System.nanoTime() + LONGEST_SEARCH.toNanos();
+    for (System.gc(); !old.refersTo(null) && System.nanoTime() - endNanos < 0; System.gc()) {
+      if (Thread.currentThread().isInterrupted()) break;
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private WeakReference<?> forgetGiven() {
+    Live old = given;
+    given = null;
+    givenReportBytes = 0;
+    formerReportBytes = 0;
+    formerTimetableBytes = 0;
+    if (old == null || old.network == builder.network) return new WeakReference<>(old);
+    old.network.retire();
+    return new WeakReference<>(old.network);
   }
 
   @Override
   public void close() {
     mirror.close();
+    if (given != null) given.network.retire();
+    heap.chargeTimetables(0, 0);
   }
 }

@@ -44,6 +44,8 @@ public final class StreetWalks implements Footways {
   private final RoadIndex map;
   private final Object ground;
   private final Tiles shared;
+
+  /** Those of one start's walks only, since the shared ones must be free to go. */
   private final LongObjectHashMap<Tile> tiles = new LongObjectHashMap<>();
 
   /** {@code ground} must be equal only for the same map. */
@@ -60,6 +62,7 @@ public final class StreetWalks implements Footways {
 
   @Override
   public int[] metres(Position from, List<Position> to, int limit) {
+    tiles.clear();
     Optional<Foothold> start = foothold(from);
     if (start.isEmpty()) return STRAIGHT.metres(from, to, limit);
     var reached = spread(start.get(), limit);
@@ -78,6 +81,7 @@ public final class StreetWalks implements Footways {
 
   @Override
   public List<Position> path(Position from, Position to, int limit) {
+    tiles.clear();
     List<Position> path = new ArrayList<>(List.of(from));
     Optional<Foothold> start = foothold(from);
     Optional<Foothold> end = foothold(to);

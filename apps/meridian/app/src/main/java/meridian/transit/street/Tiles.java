@@ -1,28 +1,45 @@
 package meridian.transit.street;
 
-import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import meridian.heap.Spare;
+import meridian.heap.Spares;
 
-/** The tiles that were read last, of whichever map. Any thread may use it. */
+/** The tiles that have been read and still have room, of whichever map. Any thread may use it. */
 public final class Tiles {
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
-
   record Key(Object map, int column, int row) {}
 
-  private final LinkedHashMap<Key, Tile> kept = new LinkedHashMap<>(16, 0.75f, true);
-  private long bytes;
+  private final class Kept extends Spare {
+    private final Key key;
+    private final Tile tile;
+
+    Kept(Key key, Tile tile) {
+      this.key = key;
+      this.tile = tile;
+    }
+
+    @Override
+    protected void evict() {
+      kept.remove(key, this);
+    }
+  }
+
+  private final Map<Key, Kept> kept = new ConcurrentHashMap<>();
+  private final Spares.Group spares;
+
+  public Tiles(Spares spares) {
+    this.spares = spares.group();
+  }
 
   /** Reading may wait for the cluster, so it holds no lock. */
   Tile get(Key key, Supplier<Tile> read) {
-    synchronized (this) {
-      Tile known = kept.get(key);
-      if (known != null) return known;
+    Kept known = kept.get(key);
+    if (known == null) {
+      known = new Kept(key, read.get());
+      spares.keep(known, known.tile.bytes(), kept.put(key, known));
     }
-    Tile tile = read.get();
-    synchronized (this) {
-      if (kept.putIfAbsent(key, tile) == null) bytes += tile.bytes();
-      while (bytes > MOST_BYTES) bytes -= kept.pollFirstEntry().getValue().bytes();
-    }
-    return tile;
+    known.use();
+    return known.tile;
   }
 }

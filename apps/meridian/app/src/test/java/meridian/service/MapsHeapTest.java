@@ -1,0 +1,63 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a service holds for its maps, beside their rows. */
+@Timeout(600)
+class MapsHeapTest {
+  @TempDir Path folder;
+
+  @Test
+  void profilesThatAreCachedAtOnceDoNotEachTakeTheHeap() throws IOException {
+    try (var shell = new Shell(folder, 1)) {
+      shell.write(
+          "town.osm",
+          """
+          <osm version="0.6">
+          <node id="1" lon="7" lat="45"/><node id="2" lon="7.001" lat="45"/>
+          <way id="1"><nd ref="1"/><nd ref="2"/><tag k="highway" v="residential"/></way>
+          </osm>
+          """);
+      shell.succeed("load --cluster c --partitions 1 --profile truck,bike,foot town.osm");
+      Shell.Served service = shell.serve("--threads 2", "-Xmx160m");
+      var client = new ServiceClient(service.url(), Optional.empty());
+      for (String profile : List.of("car", "truck", "bike", "foot")) {
+        String route = "/v1/route?from=7,45&to=7.001,45&profile=" + profile;
+        assertThat(client.get(route).path("time").asLong()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void theCacheCountsTheIndexesThatSearchesByPositionMake() throws IOException {
+    try (var shell = new Shell(folder, 1)) {
+      shell.succeed("generate --out . --edges 100000");
+      shell.succeed("load --cluster c graph.gr --coords graph.co --partitions 2");
+      Shell.Served service = shell.serve("--threads 2", "-Xmx256m");
+      var client = new ServiceClient(service.url(), Optional.empty());
+      double before = RegionsTest.metric(service.url(), "meridian_cache_bytes");
+      List<String[]> vertices =
+          Files.readAllLines(folder.resolve("graph.co")).stream()
+              .filter(line -> line.startsWith("v"))
+              .map(line -> line.split(" "))
+              .toList();
+      for (int i = 0; i < vertices.size(); i += 100) {
+        String[] at = vertices.get(i);
+        String place = Double.parseDouble(at[2]) / 1e6 + "," + Double.parseDouble(at[3]) / 1e6;
+        client.get("/v1/route?from=" + place + "&to=" + place);
+      }
+      // A segment takes eight bytes, most have an edge each way, and not all cells are searched.
+      assertThat(RegionsTest.metric(service.url(), "meridian_cache_bytes") - before)
+          .isBetween(200_000.0, 1_500_000.0);
+    }
+  }
+}

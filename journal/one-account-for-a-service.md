@@ -1,0 +1,38 @@
+# One account for a service's heap
+
+## The problem
+
+Testers of 0.7.0 ended services in four ways, all within the manual's sizes: [long walks](bugs/long-walks-exhaust-heap.md), [a backlog](bugs/catching-up-exhausts-heap.md), [a replacement](bugs/replace-exhausts-heap.md) and [four profiles](bugs/profiles-crash-starting-service.md).
+A service had an `Account`, but the timetables were built without it. Each part took its own fraction of the heap, by an estimate or without one.
+
+## What was chosen
+
+`HeapBudget` has three kinds of holder. Residents (maps, timetables, reports) are charged as they are read. Spares share one evicting bound. What passes (messages, searches, news) takes what is free, and waits or goes another way if that is too little.
+
+| Question | Options | Choice |
+|---|---|---|
+| How much may timetables have? | Keep 30%, and count truly. The tester's timetable is then 47% of its heap, and would be refused, though 0.7.0 served it until it was replaced. | 30% is assured, and they may have what the maps leave of half the heap or more. The maps' cache gives way, since it can fetch again. |
+| Old and new do not fit together | Refuse the new one, which leaves a service that a restart would mend. Or drop the old one first. | Drop it. A weak reference tells when the last search has let go of it, so no request has to carry a lease. |
+| How to weigh an edition | Store its size, which `Edition` cannot gain. Measure the heap, which other threads move. Count entries by formula. | Formulas, with a test that measures them. |
+| How to size a fetch of news | By the mean size: a thousand small messages before eight large ones put all eight in one fetch. One at a time: a round trip for each small message. | By the worst case, from the tally of entities. The usual run still takes one fetch. |
+| How to evict spares | A cache library, with a hash lookup for each stop of each round. Weak references, which this collector promotes. Oldest first, which finds nothing when a search sweeps more than fits. | Holders keep their own arrays, and the bound evicts at random with a second chance. |
+| Kept climbs and paths | Make them spares. | Left alone. They are held softly, so they end nothing, and they are on the main job's path. |
+
+Only the choices were built. The other options were judged on paper.
+
+## What is held, and what is charged
+
+`TimetablesHeapTest`, on 512 MB, after a journey and a collection:
+
+| Feed | Held, MB | Charged, MB |
+|---|--:|--:|
+| 82,720 trips | 25.8 | 25.0 |
+| 43,232 stops | 19.3 | 21.7 |
+| 298,000 runs of `frequencies.txt` | 29.4 | 29.1 |
+| 15,506 lines | 18.4 | 19.7 |
+| 14,303 rules between trips | 19.1 | 19.6 |
+| Stations of 300 platforms | 46.0 | 49.8 |
+
+## What is left
+
+The worst case for news takes an entity to have 128 calls or fewer. A backlog of many large messages, all of far longer trips, could pass it.
