@@ -167,7 +167,7 @@ class ExpiryOrderTest {
   /** A write has no order with such a trigger either. */
   @Test
   void knownIssueWithoutRunsItPassesATriggerAtAnotherKey() {
-    touchDuringAnOutage(Touches.PLAIN, 3);
+    touchDuringAnOutage(Touches.PLAIN, EARLY);
     script.finish();
     assertThat(script.readAll(Lapsed.class)).contains(new Lapsed(HERE, 1));
   }
