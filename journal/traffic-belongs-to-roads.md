@@ -19,7 +19,7 @@ A place in a tuple of its own would have needed an order between two bags. For i
 
 There is still one side road for each pair of ids. If two profiles give them to different roads, as in the middle of a renumbering, a row means that of the first profile, and replaces the other's traffic.
 
-An incident loses an edge for all once the car's map has its ids elsewhere, a few minutes before the truck's does. Keeping it would have meant teaching `StrayEdges` and every later release that a listed edge may be another map's.
+An incident loses an edge once the car's map has its ids elsewhere, minutes before the truck's does. I first let it go for all, because leaving it listed would have meant teaching `StrayEdges`, the repair after a loss and every later release that a listed edge may be another map's. `FormerEdges` keeps it where only copiers look, so it can close no road of the car's. An incident that comes in the last seconds before the switch gets its row just after it.
 
 ## Who forgets a road that no map has?
 

@@ -62,6 +62,7 @@ import meridian.rules.Clique;
 import meridian.rules.Define;
 import meridian.rules.FeedCopy;
 import meridian.rules.FeedTime;
+import meridian.rules.FormerEdges;
 import meridian.rules.IdPage;
 import meridian.rules.Incident;
 import meridian.rules.LastPlaces;
@@ -117,6 +118,7 @@ public final class RoadIndex {
           SideRoad.class,
           SidePlace.class,
           LastPlaces.class,
+          FormerEdges.class,
           SideMove.SideState.class,
           FeedCopy.Copied.class);
 

@@ -30,6 +30,10 @@ final class RoadModel {
   Ladder car = Ladder.RELEASED;
   Ladder truck = Ladder.RELEASED;
   final Map<String, Road> incidents = new HashMap<>();
+
+  /** Those whose ids the car has since given to other roads. */
+  final Map<String, Road> former = new HashMap<>();
+
   private final Map<Road, State> states = new HashMap<>();
   private final Map<Road, State> added = new HashMap<>();
 
@@ -71,10 +75,19 @@ final class RoadModel {
     had.keySet().removeIf(it -> !isCars(it));
     car = next;
     had.forEach(this::set);
-    incidents.values().removeIf(it -> !car.named(it.number()).equals(it));
+    incidents.forEach((name, road) -> {
+      if (!car.named(road.number()).equals(road)) former.put(name, road);
+    });
+    incidents.keySet().removeAll(former.keySet());
+  }
+
+  void end(String incident) {
+    incidents.remove(incident);
+    former.remove(incident);
   }
 
   void forgetRoadsOfNoMap() {
+    former.values().removeIf(it -> !truck.road(it.number(), TRUCKS).equals(Optional.of(it)));
     states
         .keySet()
         .removeIf(it -> !isCars(it) && !truck.road(it.number(), TRUCKS).equals(Optional.of(it)));
@@ -90,7 +103,10 @@ final class RoadModel {
           map.road(number, who).isPresent()
               ? states.getOrDefault(road, State.FREE)
               : who == CARS ? added.get(road) : null;
-      if (state != null && (state.closed || incidents.containsValue(road))) {
+      if (state != null
+          && (state.closed
+              || incidents.containsValue(road)
+              || (who == TRUCKS && former.containsValue(road)))) {
         rows.add("[%s,\"closed\"]".formatted(Ladder.ends(number)));
       } else if (state != null && state.weight > 0) {
         rows.add("[%s,%d]".formatted(Ladder.ends(number), state.weight));

@@ -112,6 +112,23 @@ class RoadsByPlaceTest {
   }
 
   @Test
+  void aTruckOnTheOldMapKeepsAllItsTrafficWhenOnlyTheCarsIsRenumbered() {
+    finalizeUpgrade();
+    put("crash", 1);
+    row(0, "closed", false);
+    for (int shift = 1; shift < 3; shift++) {
+      var next = new Ladder(shift, Collections.nCopies(Ladder.RUNGS, Users.ALL));
+      load(next, "--replace", "--profile=car");
+      model.switchCar(next);
+      row(7, "closed", false);
+      check("after the car's release");
+      assertThat(listed("truck")).hasSize(5);
+    }
+    rig.ok("DELETE /v1/incidents/crash", "");
+    assertThat(listed("truck")).hasSize(4);
+  }
+
+  @Test
   void aLateReviewSparesWhatWasConfirmedSince() {
     finalizeUpgrade();
     Space car = rig.space();
@@ -243,7 +260,7 @@ class RoadsByPlaceTest {
         case 0 -> put(incident, number);
         case 1 -> {
           rig.ok("DELETE /v1/incidents/" + incident, "");
-          model.incidents.remove(incident);
+          model.end(incident);
         }
         case 2, 3 -> row(number / 2 * 2, weight, true);
         default ->
@@ -269,6 +286,7 @@ class RoadsByPlaceTest {
         .meant(number)
         .ifPresent(road -> {
           send("PUT /v1/incidents/" + name, "{\"edges\":[[" + Ladder.ends(number) + "]]}");
+          model.end(name);
           model.incidents.put(name, road);
         });
   }

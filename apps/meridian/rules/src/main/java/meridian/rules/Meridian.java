@@ -258,6 +258,7 @@ public final class Meridian extends MeridianProgram {
     incidents.define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(LastPlaces.class, numbers, LastPlaces::incident);
+    rules.table(FormerEdges.class, numbers, _ -> Catalog.KEY, FormerEdges::incident);
     rules.table(FeedEnd.class, numbers, FeedEnd::feed);
     rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Geography.class, numbers, _ -> Catalog.KEY, Geography::map);

@@ -133,6 +133,9 @@ final class Comparison {
                   .filter(it -> it.isSame(places.of(road)))
                   .isPresent())
           .forEach(blocked::add);
+      IncidentPlaces.formerEdges(carsView, incident).stream()
+          .filter(it -> own.has(it.from(), it.to(), it.place(), false))
+          .forEach(it -> blocked.add(new Ends(it.from(), it.to())));
     }
   }
 
@@ -187,11 +190,11 @@ final class Comparison {
   /** For a segment of the profile's. The car's map may give its ids to another road. */
   private Wanted wanted(long from, long to, Segment segment, @Nullable Wanted cars) {
     RoadPlace place = caps.place(segment);
+    if (!blocked.isEmpty() && blocked.contains(new Ends(from, to))) {
+      return new Wanted(TrafficRow.CLOSED, 0, place);
+    }
     if (cars != null && cars.place.isSame(place)) {
       return cars;
-    }
-    if (blocked.contains(new Ends(from, to))) {
-      return new Wanted(TrafficRow.CLOSED, 0, place);
     }
     return Optional.ofNullable(carsView.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to)))
         .filter(road -> PlacedRoad.placeIn(carsView, road).place().isSame(place))

@@ -1,10 +1,16 @@
 package meridian.index.profile;
 
 import blackboard.client.MirrorView;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import meridian.index.RoadIndex;
+import meridian.rules.Catalog;
+import meridian.rules.FormerEdges;
+import meridian.rules.FormerEdges.FormerEdge;
 import meridian.rules.Incident;
 import meridian.rules.LastPlaces;
 import meridian.rules.LastPlaces.Spot;
@@ -32,6 +38,20 @@ public final class IncidentPlaces {
     return spots;
   }
 
+  public static List<FormerEdge> formerEdges(MirrorView car, Incident incident) {
+    return car.at(FormerEdges.class, Catalog.KEY)
+        .find(incident.id())
+        .filter(it -> it.areOf(incident, RoadIndex.of(car).catalog()))
+        .map(FormerEdges::edges)
+        .orElse(List.of());
+  }
+
+  public static RoadPlace between(@Nullable Spot from, @Nullable Spot to) {
+    Spot tail = Objects.requireNonNullElse(from, NOWHERE);
+    Spot head = Objects.requireNonNullElse(to, NOWHERE);
+    return new RoadPlace(tail.longitude(), tail.latitude(), head.longitude(), head.latitude());
+  }
+
   public static Stream<Spot> spots(Ends road, RoadPlace place) {
     return Stream.of(
             new Spot(road.from(), place.fromLongitude(), place.fromLatitude()),
@@ -40,15 +60,11 @@ public final class IncidentPlaces {
   }
 
   RoadPlace of(Ends road) {
-    Spot from = spot(road.from());
-    Spot to = spot(road.to());
-    return new RoadPlace(from.longitude(), from.latitude(), to.longitude(), to.latitude());
+    return between(spot(road.from()), spot(road.to()));
   }
 
-  private Spot spot(long id) {
+  private @Nullable Spot spot(long id) {
     if (noted == null) noted = noted(car, incident);
-    return Optional.ofNullable(noted.get(id))
-        .or(() -> MapRoads.served(car).spot(id))
-        .orElse(NOWHERE);
+    return Optional.ofNullable(noted.get(id)).or(() -> MapRoads.served(car).spot(id)).orElse(null);
   }
 }

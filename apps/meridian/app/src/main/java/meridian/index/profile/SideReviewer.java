@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import meridian.index.RoadIndex;
 import meridian.rules.Catalog;
+import meridian.rules.FormerEdges;
+import meridian.rules.FormerEdges.FormerEdge;
 import meridian.rules.Incident;
 import meridian.rules.LastPlaces;
 import meridian.rules.LastPlaces.Spot;
@@ -96,6 +98,7 @@ public final class SideReviewer {
           return;
         }
         noteIncidents(view);
+        if (forgets) forgetFormerEdges(view);
         List<PlacedRoad> roads =
             PlacedRoad.allIn(view).stream().filter(it -> !it.road().isUntouched()).toList();
         var maps = ProfileMaps.of(profiles, roads.stream().map(PlacedRoad::ends).toList());
@@ -148,6 +151,36 @@ public final class SideReviewer {
           .write(PlacedRoad.restating(car, RoadIndex.of(view).catalog().map(), gone))
           .join();
     }
+  }
+
+  private void forgetFormerEdges(MirrorView view) {
+    Map<FormerEdges, List<FormerEdge>> valid = new LinkedHashMap<>();
+    for (FormerEdges row : view.at(FormerEdges.class, Catalog.KEY)) {
+      valid.put(
+          row,
+          view.at(Incident.class, Catalog.KEY)
+              .find(row.incident())
+              .map(it -> IncidentPlaces.formerEdges(view, it))
+              .orElse(List.of()));
+    }
+    var maps =
+        ProfileMaps.of(
+            profiles,
+            valid.values().stream()
+                .flatMap(List::stream)
+                .map(it -> new Ends(it.from(), it.to()))
+                .toList());
+    valid.forEach((row, edges) -> {
+      List<FormerEdge> kept =
+          edges.stream()
+              .filter(it -> maps.find(new Ends(it.from(), it.to()), it.place()).isPresent())
+              .toList();
+      if (kept.isEmpty()) {
+        car.remove(Match.of(FormerEdges.class).at(Catalog.KEY), row.incident());
+      } else if (!kept.equals(row.edges())) {
+        car.write(new FormerEdges(row.incident(), row.before(), row.after(), kept));
+      }
+    });
   }
 
   /** Services of 0.7.0 noted no places, and a road may have moved a little with each release. */

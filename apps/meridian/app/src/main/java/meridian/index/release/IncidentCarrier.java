@@ -31,6 +31,7 @@ public final class IncidentCarrier {
    * has what they cannot.
    */
   void run() {
+    renumbering.noteFormerEdges(space);
     upload.all(
         space.scan(Match.of(Incident.class)).map(it -> new NextBlocks(restated(it, renumbering))));
   }

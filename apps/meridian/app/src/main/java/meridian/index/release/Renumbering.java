@@ -7,19 +7,26 @@ import blackboard.client.Space;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import meridian.index.MeridianSpace;
 import meridian.index.MissingRowException;
 import meridian.index.Nodes;
 import meridian.index.Tables;
 import meridian.index.load.Upload;
+import meridian.index.profile.Ends;
 import meridian.index.profile.IncidentPlaces;
 import meridian.index.profile.MapRoads;
+import meridian.index.profile.SideMover;
 import meridian.rules.Catalog;
+import meridian.rules.FormerEdges;
+import meridian.rules.FormerEdges.FormerEdge;
 import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.LastPlaces;
@@ -101,6 +108,43 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
               .map(edge -> Leftovers.Left.of(incident, edge, Leftovers.Reason.ID_IN_DOUBT))
               .forEach(leftovers::traffic);
         });
+  }
+
+  /** Comes before the switch, and again for later incidents before they are narrowed. */
+  void noteFormerEdges(Space space) {
+    if (MeridianSpace.has(space, FormerEdges.class)
+        && read(view ->
+            SideMover.stateIn(view) != null && !haveSamePlaces(old.map(), next.map(), view))) {
+      new Upload(space.async()::write, 1)
+          .all(space.scan(Match.of(Incident.class)).flatMap(it -> formerEdges(it).stream()));
+    }
+  }
+
+  private Optional<FormerEdges> formerEdges(Incident incident) {
+    long[] kept = keptEnds(incident);
+    if (kept.length == incident.ends().length) {
+      return Optional.empty();
+    }
+    Set<Ends> staying = Ends.in(kept).collect(Collectors.toSet());
+    Map<Long, Spot> spots = spotsBefore(incident);
+    Set<FormerEdge> edges =
+        new LinkedHashSet<>(read(view -> IncidentPlaces.formerEdges(view, incident)));
+    Ends.in(incident.ends())
+        .filter(it -> !staying.contains(it))
+        .map(it ->
+            new FormerEdge(
+                it.from(),
+                it.to(),
+                IncidentPlaces.between(spots.get(it.from()), spots.get(it.to()))))
+        .filter(it -> !it.place().equals(RoadPlace.UNKNOWN))
+        .forEach(edges::add);
+    long id = incident.id();
+    return Optional.of(
+        new FormerEdges(
+            id,
+            NextBlocks.numberOf(id, incident.ends()),
+            NextBlocks.numberOf(id, kept),
+            List.copyOf(edges)));
   }
 
   /** After the switch, takes the other edges off the list, so that no later map closes them. */

@@ -93,6 +93,7 @@ final class Settlement {
 
   void run() {
     progress.accept("listing what does not fit the new map");
+    renumbering(Release.state(mirror).served()).ifPresent(it -> it.noteFormerEdges(space));
     reportTraffic();
     Optional<Renumbering> renumbering = renumbering(Release.state(mirror).served());
     renumbering.ifPresent(it -> it.reportDoubtful(space, leftovers));
