@@ -100,6 +100,8 @@ final class Sessions {
     }
     Input stored = read(store, id.session(), id.sequence());
     if (stored != null) {
+      // No reply is empty. It is another session's pin, which only a made-up id can meet.
+      if (stored.remaining() == 0) throw Refusal.invalid("the request's id is taken");
       return new Earlier.Replied(stored.raw(stored.remaining()));
     }
     ReplyLog.Entry logged = replyLog.find(id);
