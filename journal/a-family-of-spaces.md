@@ -31,3 +31,16 @@ Plain `Message`s go through the same queue as the pieces. Otherwise one from a s
 | **Refuse until a reload, which draws new lineages** | A report applies only to its lineage, so the switch ends them all in one task. It needs no new rule. |
 
 The run of that reload is a page at a key that no edition has, as a map's loader keeps its label. A new type would have left unfinalized clusters without a way back to service.
+
+## A service whose token lacks a new profile
+
+| Option | Verdict |
+|---|---|
+| Leave the profile out when traffic is judged | A closure of a trucks' road would be rejected as unknown. |
+| Refuse the load if a `write` token names only the car | Callers' tokens look just like that, so it refuses ordinary use. |
+| Add the name to such tokens | A load would grant rights that nobody gave. |
+| **The service says so in the car's space** | It sees the listing before the map is built, and may write a `FeedTime` there under 0.7.0's rules. The loader waits for that only if such a token exists. A service that is stopped cannot say; it fails `/ready` when it starts. |
+
+## Protection
+
+The runtime knows nothing of Meridian. Having `protect` cover every space named `NAME-…` would catch unrelated ones, and the second space of a move to a new layout. So loaders and services pass it on, and where neither has `admin` after a `protect`, only status says so.

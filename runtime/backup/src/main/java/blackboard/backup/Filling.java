@@ -89,7 +89,16 @@ final class Filling implements BackupSource {
   public BackupFile.Head head() {
     Point point = first.point();
     return new BackupFile.Head(
-        point.spec().untraced(), point.version() + VERSIONS_AHEAD, first.jar(), point.cluster());
+        point.spec().untraced(),
+        point.version() + VERSIONS_AHEAD,
+        first.jar(),
+        point.cluster(),
+        point.isProtected());
+  }
+
+  @Override
+  public boolean wasProtected(BackupFile.Head head) {
+    return held.point().isProtected();
   }
 
   @Override

@@ -373,6 +373,7 @@ public final class Follower {
                           before
                               .filter(it -> it.spec().revision() == spec.revision())
                               .filter(it -> it.replicas() == point.replicas())
+                              .filter(it -> it.isProtected() == point.isProtected())
                               .isPresent();
                       return new Taken(
                           point, isAlike && read.isIdle() && point.rows().parts().isEmpty());
@@ -402,7 +403,8 @@ public final class Follower {
         last.map(Point::newestWithParts).orElse(-1L),
         rows,
         hasLaterFields ? times.askedMillis : 0,
-        hasLaterFields ? Optional.of(map.level()) : Optional.empty());
+        hasLaterFields ? Optional.of(map.level()) : Optional.empty(),
+        Backup.notesProtection(map, spec));
   }
 
   private static State stateOf(Point point) {

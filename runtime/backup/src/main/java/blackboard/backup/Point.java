@@ -44,7 +44,8 @@ public record Point(
     long lastWithParts,
     Rows rows,
     @Since(8) long askedMillis,
-    @Since(8) Optional<FormatLevel> laterLevel) {
+    @Since(8) Optional<FormatLevel> laterLevel,
+    @Since(8) boolean isProtected) {
   /** A step costs a restore about as much as so many bytes of rows, however few it has. */
   static final int STEP_WEIGHT = 64 << 10;
 
@@ -158,10 +159,11 @@ public record Point(
         lastWithParts,
         all,
         askedMillis,
-        laterLevel);
+        laterLevel,
+        isProtected);
   }
 
   BackupFile.Head head(byte[] itsJar) {
-    return new BackupFile.Head(spec, version, itsJar, cluster);
+    return new BackupFile.Head(spec, version, itsJar, cluster, isProtected);
   }
 }

@@ -139,6 +139,7 @@ class HeldPartitionTest {
         -1,
         new Point.Rows(List.of(), List.of(), 0),
         0,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 }

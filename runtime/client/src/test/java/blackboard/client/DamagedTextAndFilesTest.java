@@ -103,7 +103,7 @@ class DamagedTextAndFilesTest {
   void everyChangedByteAndEveryCutOfABackupIsNoticed() {
     var bytes = new ByteArrayOutputStream();
     var writer = new BackupFile.Writer(bytes, FormatLevel.NEWEST);
-    writer.add(new BackupFile.Head(SPEC, 3, new byte[20], 0));
+    writer.add(new BackupFile.Head(SPEC, 3, new byte[20], 0, false));
     writer.add(new BackupFile.Replicas(5));
     writer.add(
         new BackupFile.Contents(List.of(new Content.WaitingTuple(0, POSITION, new byte[9]))));

@@ -35,6 +35,9 @@ public enum FormatChange {
   /** A deploy has the new keys of rows in doubt watched for removals. */
   EXPECTED_ROWS(8),
 
+  /** A backup says whether its space was protected. */
+  PROTECTED_COPIES(8),
+
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
   ;

@@ -160,9 +160,13 @@ abstract class FollowedLedger {
   }
 
   CompletableFuture<Point> standBy(Client by, SimTarget from, Executor files) {
+    return standBy(by, from, files, "standby");
+  }
+
+  CompletableFuture<Point> standBy(Client by, SimTarget from, Executor files, String name) {
     var wishes =
         new Restore.Wishes(
-            Optional.of("standby"),
+            Optional.of(name),
             OptionalInt.of(2),
             OptionalInt.empty(),
             Optional.empty(),

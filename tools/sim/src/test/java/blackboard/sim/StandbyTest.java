@@ -143,6 +143,25 @@ class StandbyTest extends FollowedLedger {
   }
 
   @Test
+  void aCopyThatIsPromotedUnderItsSpacesNameIsProtectedAsThatWas() {
+    start(false);
+    Follower follower = follow(USUAL);
+    transferFor(SECONDS);
+    script.finish();
+    script.await(script.clients.change(new ControlRequest.Protect(1, script.spec.id(), true)));
+    script.runFor(5 * SECONDS);
+    follower.ended().complete(true);
+    script.await(script.clients.change(new ControlRequest.Protect(2, script.spec.id(), false)));
+    script.await(Dropping.of(client, "test", false));
+
+    var standby = standBy(client, target, script.clients.process, "test");
+    script.runFor(5 * SECONDS);
+    script.await(Promoter.promote(client, "test", Promotion.CAUGHT_UP, 10_000));
+    script.await(standby);
+    assertThat(failureOf(Dropping.of(client, "test", false))).hasMessageContaining("is protected");
+  }
+
+  @Test
   void withoutAStandbyThereIsNothingToPromote() {
     start(false);
     assertThat(failureOf(promoting(Promotion.CAUGHT_UP))).hasMessageContaining("no standby");

@@ -42,6 +42,12 @@ public final class Request {
               + "|(?<![a-z])(bus|buses|coach|mtb|run|running|train|tram|rail|transit|boat)(?![a-z])",
           Pattern.CASE_INSENSITIVE);
 
+  /** What clients call a car, or send because OSRM needs some name. */
+  private static final Pattern CAR =
+      Pattern.compile(
+          "(?<![a-z])(cars?|motorcar|driving|drive|auto|automobile|voiture|pkw|coche|taxi|default|profile|osrm)(?![a-z])",
+          Pattern.CASE_INSENSITIVE);
+
   private static final Pattern POLYLINE = Pattern.compile("polyline(6?)\\((.*)\\)");
 
   /** That of a URL, which holds in a body too. */
@@ -153,9 +159,13 @@ public final class Request {
             .collect(Collectors.joining("&")));
   }
 
-  /** For the name of a profile that is not loaded. */
-  public static void refuseOtherVehicle(String profile) {
-    if (OTHER_VEHICLE.matcher(profile).find()) {
+  /**
+   * For the name of a profile that is not loaded.
+   *
+   * @param hasOthers whether any but the car is loaded, so that a strange name may be a slip for it
+   */
+  public static void requireCar(String profile, boolean hasOthers) {
+    if (OTHER_VEHICLE.matcher(profile).find() || (hasOthers && !CAR.matcher(profile).find())) {
       throw Refusal.INVALID_VALUE.because(
           "the profile %s is not loaded; ask for driving, or add it with 'meridian load --profile'"
               .formatted(Numbers.shown(profile)));

@@ -86,7 +86,8 @@ final class Follower implements AutoCloseable {
     Pairing now = pairing();
     MirrorView cars = now.cars.mirror().latest();
     MirrorView owns = now.owns.mirror().latest();
-    if (FeedCopier.covers(owns, now.cars.name(), cars.version())) {
+    if (FeedCopier.covers(owns, now.cars.name(), cars.version())
+        && !now.copier.isAhead(FeedCopier.copied(owns), cars)) {
       behindToken = -1;
       trouble = "";
     } else if (isItsTurn(FeedCopier.copied(owns), now.copier) && now.copier.copy()) {

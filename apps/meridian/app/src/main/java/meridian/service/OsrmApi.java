@@ -132,7 +132,7 @@ final class OsrmApi {
   }
 
   /**
-   * OSRM ignores the profile's name, so clients send any, and one that is unknown means the car.
+   * OSRM ignores the profile's name, so clients send any, and one that is unknown may mean the car.
    */
   private CompletableFuture<Response> forProfile(
       HttpCall call, Function<SpaceLink, CompletableFuture<Response>> work) {
@@ -143,7 +143,7 @@ final class OsrmApi {
             call,
             name,
             found -> {
-              if (found.isEmpty()) Request.refuseOtherVehicle(name);
+              if (found.isEmpty()) Request.requireCar(name, link.profiles.hasOthers());
               return work.apply(found.map(Profiles.Member::link).orElse(link));
             });
   }

@@ -73,6 +73,7 @@ final class Profiles implements AutoCloseable {
   private final Blackboard cluster;
   private final String carSpace;
   private final SpaceLink car;
+  final FamilyWatch family;
   private final Map<String, SpaceLink> links = new ConcurrentHashMap<>();
 
   /** By name, the rows that were listed when their spaces were found to have been dropped. */
@@ -90,6 +91,7 @@ final class Profiles implements AutoCloseable {
     this.cluster = cluster;
     this.carSpace = carSpace;
     this.car = car;
+    family = new FamilyWatch(cluster, carSpace);
   }
 
   /** Those that have a map, or had one. */
@@ -262,6 +264,7 @@ final class Profiles implements AutoCloseable {
 
   /** Opens new profiles ahead of need. One thread calls it again and again, and it never waits. */
   synchronized CompletableFuture<?> watch() {
+    family.look(car.space(), car.mirror().latest());
     if (watching.isDone()) {
       watching = car.mirror().latest().compute(this::divideCache);
     }
@@ -302,6 +305,11 @@ final class Profiles implements AutoCloseable {
               () -> SideMover.settle(space, others, part -> space.write(part)),
               Thread::startVirtualThread);
     }
+  }
+
+  /** Whether any but the car is known here to be loaded. */
+  boolean hasOthers() {
+    return links.values().stream().anyMatch(link -> !link.hasNoSpace());
   }
 
   private boolean mayHaveSpace(ProfileRow row) {
@@ -347,7 +355,7 @@ final class Profiles implements AutoCloseable {
   /** Why this service cannot judge traffic, which every profile that drives has a say in. */
   Optional<String> refusalOfFeed() {
     return links.entrySet().stream()
-        .filter(it -> it.getValue().isFollower())
+        .filter(it -> it.getValue().isFollower() && family.takesTraffic())
         .flatMap(it -> it.getValue().refusal().map(why -> unreachable(it.getKey(), why)).stream())
         .findFirst();
   }

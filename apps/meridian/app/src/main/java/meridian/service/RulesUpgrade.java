@@ -2,6 +2,7 @@ package meridian.service;
 
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
+import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.FormatChange;
 import blackboard.wire.access.Need;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
+import meridian.index.Family;
 import meridian.index.MeridianSpace;
 import meridian.index.MissingRowException;
 import meridian.index.release.Adoption;
@@ -41,6 +43,7 @@ final class RulesUpgrade implements AutoCloseable {
   private volatile Seen done = new Seen(0, new byte[0], "");
 
   private volatile Optional<String> warning = Optional.empty();
+  private volatile Optional<String> advice = Optional.empty();
 
   RulesUpgrade(Blackboard cluster, Consumer<String> log) {
     this.cluster = cluster;
@@ -49,8 +52,12 @@ final class RulesUpgrade implements AutoCloseable {
 
   /** One thread calls this again and again. It never waits. */
   synchronized void consider(SpaceInfo spec) {
-    if ((attempt == null || !attempt.isAlive()) && isFinalized() && !isDone(spec)) {
+    if ((attempt != null && attempt.isAlive()) || !isFinalized()) return;
+    if (!isDone(spec)) {
+      advice = Optional.empty();
       attempt = Thread.startVirtualThread(() -> tryTo(spec));
+    } else if (advice.isPresent()) {
+      attempt = Thread.startVirtualThread(() -> renewAdvice(spec));
     }
   }
 
@@ -73,9 +80,9 @@ final class RulesUpgrade implements AutoCloseable {
     }
   }
 
-  /** What an operator must do before the space gets this release's rules, if anything. */
+  /** What an operator must do before the space is up to date, if anything. */
   Optional<String> warning() {
-    return warning;
+    return warning.or(() -> advice);
   }
 
   private boolean isFinalized() {
@@ -83,19 +90,11 @@ final class RulesUpgrade implements AutoCloseable {
   }
 
   private boolean isAdmin(SpaceInfo spec) {
-    try {
-      cluster.requireRole(Need.ADMIN, spec.name());
-      return true;
-    } catch (BlackboardException.Refused refused) {
-      if (refused.reason() == BlackboardException.Reason.FORBIDDEN) {
-        return false;
-      }
-      throw refused;
-    }
+    return Family.allows(cluster, Need.ADMIN, spec.name());
   }
 
   private static String needsAdmin(SpaceInfo spec) {
-    return "the space %s has an earlier release's rules, and replacing them needs the role admin once; start one service with such a token, or run 'meridian load --replace'"
+    return "the space %s has an earlier release's rules, and replacing them needs the role admin once; start one service with such a token, or run 'meridian load --replace FILE'"
         .formatted(spec.name());
   }
 
@@ -132,8 +131,21 @@ final class RulesUpgrade implements AutoCloseable {
   }
 
   private void adopt(SpaceInfo spec) {
-    if (isAdmin(spec) && Adoption.run(MeridianSpace.open(cluster, spec))) {
+    if (warning.isPresent()) return;
+    Space space = MeridianSpace.open(cluster, spec);
+    if (isAdmin(spec) && Adoption.run(space)) {
       log.accept("The map that was loaded under earlier rules is brought up to date");
+    }
+    advice = Adoption.advice(space);
+  }
+
+  /** Another service or a loader may have followed it. */
+  private void renewAdvice(SpaceInfo spec) {
+    LockSupport.parkNanos(RETRY.toNanos());
+    try {
+      advice = Adoption.advice(MeridianSpace.open(cluster, spec));
+    } catch (BlackboardException | BadInputException | CompletionException _) {
+      // It stands until the next look.
     }
   }
 

@@ -459,7 +459,11 @@ final class SpaceLink implements AutoCloseable {
   }
 
   Optional<String> warning() {
-    return rulesUpgrade.warning().or(timetablesUpgrade::warning).or(() -> cacheWarning);
+    return rulesUpgrade
+        .warning()
+        .or(timetablesUpgrade::warning)
+        .or(() -> cacheWarning)
+        .or(() -> profiles.family.warning().filter(_ -> isCar()));
   }
 
   /** Null if this service holds the whole map. */

@@ -279,6 +279,16 @@ final class Writer {
         .thenCompose(isUnused -> isUnused ? completedFuture(true) : failedFuture(usedBeforeLoss()));
   }
 
+  /** The other tuples under this key may be those of {@link #requireUnusedKey}, from elsewhere. */
+  private CompletableFuture<Saved> unlessFoundUnused(Attempt attempt, Throwable error) {
+    if (!Recall.isInvalid(error)) return failedFuture(error);
+    return keyed(open.space().async(), attempt.map())
+        .write(Steer.NOTHING)
+        .exceptionallyCompose(other -> failedFuture(Recall.isInvalid(other) ? error : other))
+        .thenCompose(saved ->
+            saved.version() > attempt.safeUntil() ? completedFuture(saved) : failedFuture(error));
+  }
+
   private static HttpError usedBeforeLoss() {
     return new HttpError(
         409,
@@ -406,7 +416,8 @@ final class Writer {
         (held == null ? open.space() : open.space().within(GrowthTurns.SAVING)).async();
     AsyncSpace keyed = keyed(space, attempt.map());
     if (!attempt.served()) {
-      return saveOnce(keyed, tuples, attempt.map());
+      return saveOnce(keyed, tuples, attempt.map())
+          .exceptionallyCompose(error -> unlessFoundUnused(attempt, error));
     }
     if (!(verdict instanceof GrowthBudget.Taken room)) {
       HttpError refusal = GrowthBudget.refusal(verdict, batch);

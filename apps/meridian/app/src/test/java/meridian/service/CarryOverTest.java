@@ -28,6 +28,7 @@ import meridian.osm.MapText;
 import meridian.osm.OpenStreetMap;
 import meridian.rules.Blueprints;
 import meridian.rules.FeedMark;
+import meridian.rules.FeedTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,9 +61,12 @@ class CarryOverTest {
     rig.ok("PUT /v1/incidents/works", "{\"edges\":[[9,10]]}");
     old.write(new FeedMark.Raise(77, 5));
     List<String> before = answers();
+    Match<FeedTime> age = Match.of(FeedTime.class).where(FeedTime::kind, FeedTime.SAVED);
+    while (old.count(age) == 0) Thread.sleep(50);
 
     Space other = load(OTHER, Blueprints.WITHOUT_TIERS, SIDE, 9);
     CarryOver.run(rig.node.client(), old, other, _ -> {});
+    assertThat(other.count(age)).isOne();
     rig.node.client().drop(FeedRig.SPACE);
     Space next = load(FeedRig.SPACE, Blueprints.TALL, SIDE, 2);
     CarryOver.run(rig.node.client(), other, next, _ -> {});

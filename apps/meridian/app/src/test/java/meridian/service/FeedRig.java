@@ -3,6 +3,7 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
@@ -61,8 +62,18 @@ final class FeedRig implements AutoCloseable {
 
   void load(
       String carSpace, ProfileFile file, Path map, int partitions, Consumer<String> progress) {
+    load(node.client(), carSpace, file, map, partitions, progress);
+  }
+
+  static void load(
+      Blackboard cluster,
+      String carSpace,
+      ProfileFile file,
+      Path map,
+      int partitions,
+      Consumer<String> progress) {
     Profile profile = file.profile();
-    var list = new ProfileList(node.client(), carSpace, progress);
+    var list = new ProfileList(cluster, carSpace, progress);
     var entry =
         new ProfileList.Entry(profile.name(), file.text(), profile.drives(), profile.topSpeed());
     StoredMap stored =
@@ -72,10 +83,7 @@ final class FeedRig implements AutoCloseable {
     Graph graph = HeapMaps.of(stored);
     list.begin(entry);
     new Loader(
-            node.client(),
-            list.spaceOf(profile.name()),
-            Deployment.withPartitions(partitions),
-            progress)
+            cluster, list.spaceOf(profile.name()), Deployment.withPartitions(partitions), progress)
         .load(graph, List.of(), true);
     list.finish(entry, graph.edgeCount());
   }

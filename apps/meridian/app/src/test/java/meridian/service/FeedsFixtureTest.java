@@ -33,6 +33,7 @@ import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
+import meridian.index.load.ProfileList;
 import meridian.index.release.Leftovers;
 import meridian.index.release.Release;
 import meridian.osm.MapText;
@@ -226,10 +227,29 @@ class FeedsFixtureTest {
       assertThat(rig.ok(route, "").path("path")).hasToString("[1,2,3,2,5]");
       rig.ok("POST /v1/traffic", "3,4,open");
       assertThat(rig.ok(route, "").path("path").toString()).contains("3,4");
-      assertThat(rig.space().count(Match.of(LacksTurnarounds.class))).isZero();
+      boolean lackedSigns = name.equals(FIXTURE);
+      assertThat(rig.space().count(Match.of(LacksTurnarounds.class)))
+          .isEqualTo(lackedSigns ? 1 : 0);
+      while (lackedSigns
+          && !rig.ok("GET /v1/status", "").path("warning").asString("").contains("0.5.0")) {
+        Thread.sleep(50);
+      }
       assertThat(rig.space().readAll(Match.of(Geography.class)))
           .extracting(Geography::digest)
           .containsExactly(digestOf(town()));
+    }
+  }
+
+  @Test
+  void aLoaderOfProfilesBringsAnEarlierMapUpToDate() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + LEVEL_6_FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var rig = new FeedRig(Embedded.start())) {
+      Restore.from(
+          fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
+      new ProfileList(rig.node.client(), FeedRig.SPACE, _ -> {})
+          .begin(new ProfileList.Entry("truck", "", true, 90));
+      assertThat(rig.space().count(Match.of(Geography.class))).isOne();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
@@ -27,6 +28,8 @@ import meridian.index.load.ProfileList;
 import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
+import meridian.rules.FeedCopy;
+import meridian.rules.FeedCopy.Copied;
 import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,46 @@ class ProfilesTest {
 
   private long via(String profile) {
     return route(profile, 1, 3).at("/path/1").asLong(0);
+  }
+
+  @Test
+  void aStrangeNameMeansTheCarOnlyWhileNothingElseIsLoaded() throws Exception {
+    Path map = start(town(""));
+    rig.ok("GET /route/v1/van2/0,0;0.01,0", "");
+    rig.load(VAN, map, _ -> {});
+    for (String name : List.of("van", "driving", "routed-car", "default")) {
+      rig.ok("GET /route/v1/" + name + "/0,0;0.01,0", "");
+    }
+    for (String name : List.of("van2", "lkw", "cargo")) {
+      assertThat(rig.send("GET /route/v1/" + name + "/0,0;0.01,0", "").body())
+          .contains("not loaded");
+    }
+  }
+
+  @Test
+  void aCopyFromARunThatTheCarHasNotReachedIsReplaced() throws Exception {
+    rig.load(TRUCK, start(town("")), _ -> {});
+    var cluster = rig.node.client();
+    Space own = MeridianSpace.open(cluster, cluster.find(FeedRig.SPACE + "-truck").orElseThrow());
+    Match<Copied> state = Match.of(Copied.class).at(Copied.KEY);
+    for (boolean isTaken = false; !isTaken; ) {
+      Copied real = own.read(state).orElseThrow();
+      var far = new Copied(7, real.basis(), Long.MAX_VALUE, Long.MAX_VALUE, new long[0]);
+      own.write(new FeedCopy(real.token(), far, List.of()));
+      isTaken = own.read(state).orElseThrow().token() == 7;
+    }
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    while (via("truck") == 2) Thread.sleep(50);
+  }
+
+  @Test
+  void aRepeatPassesARetiredMapAtWhichAnotherServiceFoundItsKeyUnused() throws Exception {
+    start(town(""));
+    rig.loader(2, _ -> {}).load(town("").read(folder), List.of(), true);
+    rig.space().once("k").write(Steer.NOTHING);
+    rig.ok("POST /v1/traffic", "1,2,closed", KEY, "k");
+    assertThat(via("car")).isEqualTo(4);
+    assertThat(rig.send("POST /v1/traffic", "1,4,closed", KEY, "k").statusCode()).isEqualTo(400);
   }
 
   @Test

@@ -14,4 +14,9 @@ public record FeedTime(long kind, long epochMillis) {
 
   /** When a service last said that it is still fetching the next map. */
   public static final long FETCHING = 3;
+
+  /** When a service found that its token lacks the space of a profile which is being loaded. */
+  public static long shutOutOf(ProfileRow profile) {
+    return profile.id() | 1L << 62;
+  }
 }

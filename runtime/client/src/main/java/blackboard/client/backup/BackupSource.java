@@ -25,6 +25,11 @@ public interface BackupSource {
   /** The next part for the space that is being filled, and at last the end. It does not block. */
   CompletableFuture<BackupFile.Part> nextFor(OpenSpace space);
 
+  /** Whether its space was protected. It is asked after the end. */
+  default boolean wasProtected(BackupFile.Head head) {
+    return head.isProtected();
+  }
+
   /** Hears of each part's way to the space, before it is asked for the next. */
   default void sending(CompletableFuture<?> part) {}
 

@@ -14,15 +14,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
+import meridian.index.Family;
 import meridian.index.MeridianSpace;
 import meridian.index.Nodes;
 import meridian.index.RoadIndex;
 import meridian.index.profile.FeedCopier;
 import meridian.index.profile.SideMover;
 import meridian.index.profile.SideReviewer;
+import meridian.index.release.Adoption;
 import meridian.index.release.Release;
 import meridian.osm.Profile;
 import meridian.rules.Catalog;
+import meridian.rules.FeedTime;
 import meridian.rules.ProfileRow;
 import meridian.rules.SideMove;
 import meridian.rules.Steer;
@@ -33,6 +36,9 @@ import meridian.rules.Steer;
  */
 public final class ProfileList {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** Services look five times a second. */
+  private static final Duration SERVICES_SAY = Duration.ofSeconds(3);
 
   private static final long CACHE_BYTES = 64 << 20;
 
@@ -51,6 +57,7 @@ public final class ProfileList {
 
   private final Blackboard cluster;
   private final String carSpace;
+  private final Family family;
   private final Consumer<String> progress;
   private Optional<SideReviewer> reviewer = Optional.empty();
   private boolean releases;
@@ -58,6 +65,7 @@ public final class ProfileList {
   public ProfileList(Blackboard cluster, String carSpace, Consumer<String> progress) {
     this.cluster = cluster;
     this.carSpace = carSpace;
+    family = new Family(cluster, carSpace);
     this.progress = progress;
   }
 
@@ -152,13 +160,34 @@ public final class ProfileList {
     if (isServed(entry.name())) {
       return;
     }
-    listing().write(entry.row(0));
+    listForServices(entry.row(0));
+    family.keepTokens(spaceOf(entry.name()));
     open(spaceOf(entry.name()))
         .filter(space -> mapIn(space).isPresent())
         .ifPresent(space -> {
           progress.accept("dropping an unfinished load");
           cluster.dropIfUnchanged(space.spec());
         });
+  }
+
+  /**
+   * A service that cannot open a profile's space cannot judge traffic either. Its token looks like
+   * a caller's, which needs only the car's name, so only the service can say.
+   */
+  private void listForServices(ProfileRow row) {
+    Space car = listing();
+    String member = spaceOf(row.name());
+    List<String> suspects = family.writersWithout(member);
+    Match<FeedTime> notes = Match.of(FeedTime.class).at(Catalog.KEY);
+    long kind = FeedTime.shutOutOf(row);
+    car.remove(notes, kind);
+    car.write(row);
+    if (!suspects.isEmpty()
+        && car.read(notes.where(FeedTime::kind, kind), SERVICES_SAY).isPresent()) {
+      throw new BadInputException(
+          "a running service's token does not name the space %s, so this profile would stop its traffic; restart it with a token that names both spaces. These lack it: %s"
+              .formatted(member, String.join(", ", suspects)));
+    }
   }
 
   /** Comes after it, and returns when services answer for the profile. */
@@ -178,6 +207,7 @@ public final class ProfileList {
     }
     car.write(row.asServed());
     car.freshVersion();
+    family.shareProtection(spaceOf(entry.name()));
   }
 
   private void copyTraffic(Space car, String profile) {
@@ -290,6 +320,10 @@ public final class ProfileList {
   private Space listing() {
     requireListing();
     MeridianSpace.upgrade(cluster, require(carSpace).spec());
-    return require(carSpace);
+    Space car = require(carSpace);
+    if (MeridianSpace.isFinalized(cluster) && Adoption.run(car)) {
+      progress.accept("brought the car's map up to date");
+    }
+    return car;
   }
 }

@@ -62,6 +62,12 @@ public final class FeedCopier {
     return isComplete(own) && copied.basis().home().equals(home) && copied.through() >= run;
   }
 
+  /** If that view is fresh, the copy is none of a service's, and would hold off all true ones. */
+  public boolean isAhead(Copied copied, MirrorView car) {
+    return copied.basis().home().equals(home)
+        && Math.max(copied.through(), copied.newest()) > car.version();
+  }
+
   public boolean hasMade(Copied copied) {
     return copied.token() == lastToken;
   }
@@ -70,6 +76,11 @@ public final class FeedCopier {
   public boolean copy() {
     MirrorView own = owns.latest();
     Copied before = copied(own);
+    boolean isMadeUp =
+        isAhead(before, cars.latest()) && isAhead(before, cars.fresh(PATIENCE).join());
+    if (isMadeUp) {
+      before = new Copied(before.token(), Copied.NOTHING.basis(), -1, -1, new long[0]);
+    }
     // Only a fresh look shows that it is not this mirror's space which has been replaced.
     MirrorView car =
         (before.basis().home().equals(home)
@@ -77,7 +88,9 @@ public final class FeedCopier {
                 : cars.fresh(PATIENCE))
             .join();
     Optional<ProfileRow> row = row(car);
-    if (row.isEmpty() || covers(own, home, car.version()) || !SideMover.hasTaken(car)) {
+    if (row.isEmpty()
+        || (!isMadeUp && covers(own, home, car.version()))
+        || !SideMover.hasTaken(car)) {
       return false;
     }
     RoadIndex.of(car).refuseIfDamaged();

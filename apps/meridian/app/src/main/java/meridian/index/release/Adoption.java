@@ -48,15 +48,41 @@ public final class Adoption {
 
   /** It needs the role {@code admin}, and this release's rules. Returns whether it did anything. */
   public static boolean run(Space space) {
-    Optional<Catalog> served = space.read(Match.of(Catalog.class).at(Catalog.KEY));
-    if (served.isEmpty()
-        || space.readAll(Match.of(Geography.class).at(Catalog.KEY)).stream()
-            .anyMatch(it -> it.map() == served.get().map())) {
+    Optional<Catalog> served = servedMap(space).filter(it -> !isAdopted(space, it));
+    if (served.isEmpty()) {
       return false;
     }
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
       return new Adoption(space, mirror, served.get()).run();
     }
+  }
+
+  /** What an operator still has to do for a map of an earlier release, if anything. */
+  public static Optional<String> advice(Space space) {
+    Optional<Catalog> served = servedMap(space);
+    if (served.isPresent() && !isAdopted(space, served.get())) {
+      return Optional.of(
+          "an earlier release loaded this map, and bringing it up to date needs the role admin once; start one service with such a token, or run 'meridian load --replace FILE'");
+    }
+    return served
+        .filter(it -> lackedTurnarounds(space, it))
+        .map(_ ->
+            "0.5.0 or an earlier release loaded this map, so a car may turn round at a closure where a sign forbids it; run 'meridian load --replace FILE'");
+  }
+
+  private static Optional<Catalog> servedMap(Space space) {
+    return space.read(Match.of(Catalog.class).at(Catalog.KEY));
+  }
+
+  private static boolean isAdopted(Space space, Catalog map) {
+    return space.readAll(Match.of(Geography.class).at(Catalog.KEY)).stream()
+        .anyMatch(it -> it.map() == map.map());
+  }
+
+  private static boolean lackedTurnarounds(Space space, Catalog map) {
+    return space
+        .readAll(Match.of(LacksTurnarounds.class).at(Catalog.KEY))
+        .contains(new LacksTurnarounds(map.map()));
   }
 
   private boolean run() {
@@ -81,7 +107,6 @@ public final class Adoption {
       return false;
     }
     space.write(new Geography(map.map(), digest));
-    space.remove(Match.of(LacksTurnarounds.class).at(Catalog.KEY), map.map());
     return true;
   }
 
@@ -110,9 +135,7 @@ public final class Adoption {
     // A map that has any has them all. At its other spots a sign forbids turning round.
     if (!spots.isEmpty()
         && (spots.stream().noneMatch(OldTurnarounds.Spot::isReserved)
-            || space
-                .readAll(Match.of(LacksTurnarounds.class).at(Catalog.KEY))
-                .contains(new LacksTurnarounds(map.map())))) {
+            || lackedTurnarounds(space, map))) {
       space.write(new LacksTurnarounds(map.map()));
       write(spots.stream().filter(it -> !it.isReserved()).map(Adoption::reservation).toList());
       spots = spots(cells);

@@ -27,6 +27,7 @@ import meridian.index.traffic.EdgeCopies;
 import meridian.rules.Catalog;
 import meridian.rules.FeedEnd;
 import meridian.rules.FeedMark;
+import meridian.rules.FeedTime;
 import meridian.rules.Geography;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
@@ -57,7 +58,7 @@ public final class CarryOver {
     void requireSound() {
       if (space.freshVersion().parked() > 0 || Release.read(mirror, DataLoss::affects)) {
         throw new BadInputException(
-            "the space %s has failed tasks or has lost data; mend it with 'meridian load --replace'"
+            "the space %s has failed tasks or has lost data; mend it with 'meridian load --replace FILE'"
                 .formatted(space.spec().name()));
       }
       if (Release.state(mirror).served().map() != map.map()) {
@@ -171,6 +172,7 @@ public final class CarryOver {
     copyIncidents();
     copyOrigins();
     copyMarks(from.space, to.space);
+    copyFeedAge();
     from.requireSound();
     to.requireSound();
   }
@@ -193,6 +195,14 @@ public final class CarryOver {
     }
     to.writeSideRoads(to.sideRoads().stream().map(PlacedRoad::reset).toList());
     to.writeSideRoads(from.sideRoads());
+  }
+
+  /** Without it no alert would tell of a feed that nobody starts again. */
+  private void copyFeedAge() {
+    to.space.write(
+        from.space.readAll(Match.of(FeedTime.class).at(Catalog.KEY)).stream()
+            .filter(it -> it.kind() == FeedTime.SAVED || it.kind() == FeedTime.OBSERVED)
+            .toList());
   }
 
   private void copyIncidents() {
