@@ -31,3 +31,16 @@ Each deploy, pause or new leader began the walk anew, so the end of a large tabl
 ## A suspicion that was wrong
 
 By reading, a move did not respect a task that holds the bag's key to read it with `all`. No such task can exist: a program whose expiry fills such a bag does not load. `ExpiryOrderTest` now says so.
+
+## Measured
+
+Three nodes shared four cores of a busy machine, with six partitions and a million small rows, all due. The time is from `resume` until the table was empty. Each release ran twice, in turns.
+
+| Seconds | 0.7.0 | Now |
+|---|--:|--:|
+| Deleting, free-running | 2.3, 2.8 | 3.0, 2.9 |
+| Moving, free-running | 3.9, 4.1 | 5.1, 5.2 |
+| Deleting, in runs | 2.6, 2.8 | 2.7, 2.7 |
+| Moving, in runs | 3.2, 4.1 | 5.3, 4.2 |
+
+So moving takes about a quarter longer. A full space that had kept 94% of its 4,660 overdue rows after 115 s now has none after 5 s.
