@@ -44,6 +44,9 @@ public final class TopicReader {
   /** How long a worker gets to finish its batch, when its partition is taken away. */
   private static final Duration HANDOVER_TIME = Duration.ofSeconds(10);
 
+  /** Under ZooKeeper a broker that starts hears of the brokers first, and of the topics later. */
+  private static final Duration LEAST_ABSENCE = Duration.ofSeconds(30);
+
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
   private static final int LIKELY_PARTITIONS = 64;
@@ -98,15 +101,21 @@ public final class TopicReader {
   /** A deleted topic's partitions are only taken away, which leaves no worker to notice. */
   private void watchForDeletion(String topic) {
     boolean wasSeen = false;
+    long doubtedNanos = System.nanoTime();
     while (true) {
       try {
         Thread.sleep(wasSeen ? BETWEEN_LOOKS : IDLE_POLL.multipliedBy(5));
         boolean isThere = brokers.find(topic).isPresent();
-        if (wasSeen && !isThere && brokers.leaders.shapeOf(topic).isEmpty()) break;
+        if (!wasSeen || isThere || brokers.leaders.shapeOf(topic).isPresent()) {
+          doubtedNanos = System.nanoTime();
+        } else if (System.nanoTime() - doubtedNanos > LEAST_ABSENCE.toNanos()) {
+          break;
+        }
         wasSeen |= isThere;
       } catch (InterruptedException | InterruptException _) {
         return;
       } catch (KafkaException e) {
+        doubtedNanos = System.nanoTime();
         notices.say("waiting: " + Brokers.explain(e));
       }
     }
