@@ -263,7 +263,7 @@ public final class Partition implements Machine {
     var in = new Input(entry);
     moveTo(EntryHeader.read(in));
     committed.add(in);
-    practice.hear(EntryHeader.cueOf(entry), () -> committed.hold(Purpose.SPARE_VERSION));
+    practice.hear(EntryHeader.cueOf(entry), storedBytes, () -> committed.hold(Purpose.SPARE_VERSION));
     // A small entry can replace much, and a pause must come before the room has gone.
     if (storedBytes > surroundings.memory().freeOldStateBytes() && held.anyFor(Purpose.IMAGE)) {
       makeRoom(committed.store());

@@ -7,6 +7,8 @@ import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 
 /**
  * Keeps a follower ready to lead. The JVM compiles only code that runs, and a whole space waits for
@@ -40,6 +42,9 @@ final class Practice {
   private final SpaceSpec spec;
   private final Surroundings node;
 
+  /** All that the take under way may come to hold. */
+  private final Charge reserved;
+
   /** Any thread may close it. */
   private volatile @Nullable HeldState sample;
 
@@ -59,6 +64,7 @@ final class Practice {
     this.group = group;
     this.spec = spec;
     this.node = node;
+    reserved = node.memory().open(Use.VERSIONS);
     judgedNanos = node.nanos();
     sampledNanos = judgedNanos;
     coldUntilNanos = judgedNanos;
@@ -69,9 +75,13 @@ final class Practice {
     return node.nanos() - coldUntilNanos < 0;
   }
 
-  /** Takes the cue of an entry that has just been applied. */
-  void hear(Cue cue, Supplier<HeldState> state) {
-    if (cue.equals(Cue.SAMPLE) && hasRested() && mayPractise()) {
+  /** Takes the cue of an entry that has just been applied to a state of about this size. */
+  void hear(Cue cue, long stateBytes, Supplier<HeldState> state) {
+    if (cue.equals(Cue.SAMPLE) && leadersNanos == 0) {
+      // Its leader has not vouched for the last sample, and the next time is not that one's.
+      dropSample();
+    }
+    if (cue.equals(Cue.SAMPLE) && hasRested() && mayPractise(Take.mostBytes(stateBytes, node))) {
       dropSample();
       sample = state.get();
       nextTakeNanos = node.nanos();
@@ -82,6 +92,10 @@ final class Practice {
       }
     } else if (cue.endsSample() && sample != null && leadersNanos == 0) {
       leadersNanos = cue.leadersMicros() * 1000;
+      // Only a replay brings such a time before the sample is over.
+      if (leadersNanos >= SAMPLE_NANOS) {
+        dropSample();
+      }
     }
   }
 
@@ -97,10 +111,10 @@ final class Practice {
     return now - judgedNanos >= restNanos;
   }
 
-  private boolean mayPractise() {
+  private boolean mayPractise(long moreBytes) {
     return node.slowdown() == 1
         && node.full().or(node.quota()::full).isEmpty()
-        && node.memory().freeOldStateBytes() > 2 * node.queueBytes();
+        && node.memory().freeOldStateBytes() - moreBytes > 2 * node.queueBytes();
   }
 
   /** Runs at most one batch, and returns the milliseconds until the next is due. */
@@ -110,7 +124,8 @@ final class Practice {
       return Long.MAX_VALUE;
     }
     long now = node.nanos();
-    if (held.isClosed() || now - sampleEndNanos >= 0 || !mayPractise()) {
+    long moreBytes = take == null ? Take.mostBytes(held.store().heapBytes(), node) : 0;
+    if (held.isClosed() || now - sampleEndNanos >= 0 || !mayPractise(moreBytes)) {
       dropSample();
       return Long.MAX_VALUE;
     }
@@ -119,6 +134,7 @@ final class Practice {
       if (leadersNanos == 0 || now - nextTakeNanos < 0 || !node.practiceTurn().take(this)) {
         return GAP_MILLIS;
       }
+      reserved.set(moreBytes);
       take = new Take(group, spec, node, held.store());
     }
     if (take.step()) {
@@ -170,6 +186,7 @@ final class Practice {
 
   private void endTake() {
     take = null;
+    reserved.close();
     node.practiceTurn().giveBack(this);
   }
 }

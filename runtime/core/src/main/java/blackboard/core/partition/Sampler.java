@@ -27,6 +27,7 @@ final class Sampler {
   private boolean wasBusy;
   private long sampledRun = NO_RUN;
   private long sampleNanos;
+  private long overtaxedAtSample;
   private Cue cue = Cue.NONE;
 
   Sampler(Context context) {
@@ -44,7 +45,8 @@ final class Sampler {
     busyNanosAtRun = busyNanos;
     if (sampledRun != NO_RUN) {
       sampledRun = NO_RUN;
-      cue = Cue.took(sampleNanos);
+      // Followers run no sample without its time, so they are spared what has harmed the leader.
+      cue = context.overtaxedTasks == overtaxedAtSample ? Cue.took(sampleNanos) : Cue.NONE;
     }
   }
 
@@ -56,6 +58,7 @@ final class Sampler {
     period = period();
     sampledRun = run;
     sampleNanos = 0;
+    overtaxedAtSample = context.overtaxedTasks;
     cue = Cue.SAMPLE;
     return true;
   }

@@ -33,7 +33,10 @@ import java.util.function.LongSupplier;
 final class Take implements Leadership {
   private static final int MOST_BATCHES = 500;
 
-  /** The node as a take sees it. A take lasts moments, so it is charged to no real account. */
+  /** A take ends after a queue's worth of entries, and their rows take more than those. */
+  private static final int QUEUES_OF_GROWTH = 4;
+
+  /** The node as a take sees it. Its account is the part of {@link #mostBytes} for growth. */
   private record Apart(Surroundings node, Quota quota, SpaceDelays delays, LongSupplier clock)
       implements Surroundings {
     @Override
@@ -85,7 +88,7 @@ final class Take implements Leadership {
   private final Surroundings node;
   private final UncommittedEntries log;
   private final Leader leader;
-  private final long mostBytes;
+  private final long mostProposedBytes;
   private Phase phase;
   private long stepBeganNanos;
   private long workedNanos;
@@ -98,10 +101,10 @@ final class Take implements Leadership {
     var apart =
         new Apart(
             node,
-            new Quota(Account.forHeap(1L << 40)),
+            new Quota(new Account(QUEUES_OF_GROWTH * node.queueBytes())),
             new SpaceDelays(Timeline.NONE),
             this::nanos);
-    mostBytes = node.queueBytes();
+    mostProposedBytes = node.queueBytes();
     phase = Meta.of(state, spec.firstVersion()).phase();
     log = new UncommittedEntries(this, state, this::nanos);
     var room = new LeadersRoom(apart, this, new Footprint(apart.quota()));
@@ -109,6 +112,14 @@ final class Take implements Leadership {
         new Leader(group, spec, new LeadersSurroundings(apart, room), this, log, new ReplyIndex());
     open(Math.max(0, phase.stage()));
     workedNanos = nanos();
+  }
+
+  /**
+   * What its maker must reserve. The fork and the live state share their patched rows, so each
+   * copies those that the other patches, and neither can refuse.
+   */
+  static long mostBytes(long stateBytes, Surroundings node) {
+    return 2 * stateBytes + QUEUES_OF_GROWTH * node.queueBytes();
   }
 
   /** Runs one batch, and says whether there is more to do. */
@@ -128,7 +139,7 @@ final class Take implements Leadership {
     return more
         && leader.version() == phase.version()
         && ++batches < MOST_BATCHES
-        && log.proposedBytes() < mostBytes;
+        && log.proposedBytes() < mostProposedBytes;
   }
 
   /** Its time on a core so far. */

@@ -8,7 +8,7 @@ public enum Use {
   TUPLES,
   /** What leaders' waiting tasks hold beyond what was charged with their triggers. */
   TASKS,
-  /** Old versions that nobody has asked for yet. */
+  /** Old versions that nobody has asked for yet, and the copies that followers practise on. */
   VERSIONS,
   /** Log entries, calls and messages on their way. */
   ENTRIES,

@@ -305,6 +305,9 @@ public final class Matcher {
 
   public void park(Task task, Failure failure) {
     store(task);
+    if (failure.isOvertaxed()) {
+      context.overtaxedTasks++;
+    }
     int tree = Trees.parked(task.type());
     boolean fits = store.sizeBytes(tree) < WHOLE_FAILURES_BYTES || room.freeBytes() > 0;
     byte[] bytes = (fits ? failure : failure.shortened()).encode();

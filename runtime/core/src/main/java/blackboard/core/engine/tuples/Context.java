@@ -61,6 +61,9 @@ public final class Context {
   /** The engine's revision of the program, which may be ahead of the phase's. */
   public int revision;
 
+  /** How many tasks this leader has parked for running out of memory, stack or time. */
+  public long overtaxedTasks;
+
   public Context(Store store, int partition, PartitionTable table, boolean traced) {
     this.store = store;
     indexes = Indexes.keptIn(store);
