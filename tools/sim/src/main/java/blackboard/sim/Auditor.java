@@ -209,6 +209,11 @@ final class Auditor {
     }
 
     @Override
+    public void settle() {
+      machine.settle();
+    }
+
+    @Override
     public void discard() {
       machine.discard();
     }
@@ -361,6 +366,11 @@ final class Auditor {
           } else {
             restore.add(piece);
           }
+        }
+
+        @Override
+        public long heapBytes() {
+          return restore.heapBytes();
         }
 
         @Override

@@ -22,6 +22,11 @@ final class Actor {
     /** Returns false to be run again in the next turn, before anything else. */
     boolean run();
 
+    /** How long to rest before that next turn. */
+    default long restMillis() {
+      return 0;
+    }
+
     /** The replica has closed, so this will not be run again. */
     default void discard() {}
   }
@@ -237,7 +242,7 @@ final class Actor {
   private long work() {
     while (!jobs.isEmpty()) {
       if (!jobs.getFirst().run()) {
-        return machine.awaitsImage() ? awaitImage() : 0;
+        return machine.awaitsImage() ? awaitImage() : jobs.getFirst().restMillis();
       }
       jobs.removeFirst();
     }

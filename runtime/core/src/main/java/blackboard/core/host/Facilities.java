@@ -34,6 +34,7 @@ record Facilities(
     AtomicLong unsentBytes,
     Retention.Budget retained,
     ImageQueue images,
+    LoadingLine loading,
     Successions successions,
     Consumer<Replica> flushAtEndOfTurn,
     NodeRoom room) {

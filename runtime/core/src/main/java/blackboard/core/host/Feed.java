@@ -11,6 +11,8 @@ import blackboard.core.raft.Raft;
 import blackboard.wire.memory.Account;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import blackboard.core.log.Checkpoint;
+import blackboard.wire.Group;
 
 /**
  * Brings a machine up to the commit index, from the checkpoint and then from the log, and takes
@@ -22,6 +24,8 @@ final class Feed {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int FAR_BEHIND_ENTRIES = 512;
   private static final int FORGET_EVERY_ENTRIES = 16;
+
+  private static final long ROOM_RECHECK_MILLIS = 20;
 
   /** For so long after it opens, a replica without a leader expects to find one. */
   private static final long YOUNG_NANOS = 3_000_000_000L;
@@ -36,10 +40,12 @@ final class Feed {
   private final Machine machine;
   private final Actor actor;
   private final Account memory;
+  private final LoadingLine.Place place;
   private final long startNanos;
   private final long lastIndexAtStart;
   private long unreplayedBytes;
   private @Nullable Runnable whenLoaded;
+  private boolean isInLine;
   private long index;
   private long restoredIndex;
   private long portionBytes;
@@ -59,6 +65,10 @@ final class Feed {
     for (long each = log.checkpointIndex() + 1; each <= lastIndexAtStart; each++) {
       unreplayedBytes += log.log().size(each);
     }
+    boolean holdsTuples = !log.log().group().equals(Group.CONTROL);
+    long fileBytes = log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L);
+    isInLine = holdsTuples && fileBytes > 0;
+    place = shared.loading().join(isInLine ? fileBytes : 0);
     whenLoaded = shared.checkup().beginLoading();
   }
 
@@ -74,6 +84,15 @@ final class Feed {
 
   boolean isRestoring() {
     return restoresUnderWay > 0;
+  }
+
+  /** Whether its checkpoint does not fit until other replicas have replayed their logs. */
+  boolean awaitsRoom() {
+    return place.waits();
+  }
+
+  void close() {
+    place.leave();
   }
 
   boolean isYoung() {
@@ -132,6 +151,11 @@ final class Feed {
       actor.then(() -> unreplayedBytes = 0);
       whenLoaded = null;
     }
+    if (isInLine && whenLoaded == null && !replica.isBehindLeadersWord()) {
+      isInLine = false;
+      actor.tell(machine::settle);
+      actor.tell(place::leave);
+    }
   }
 
   /** Calls back on the loop thread with the state as of {@link #index}. */
@@ -176,8 +200,10 @@ final class Feed {
     index = log.checkpointIndex();
     restoredIndex = index;
     restoresUnderWay++;
-    actor.add(new Restoring(machine, log.log().readCheckpoint()));
+    var restoring = new Restoring(machine, log.log().readCheckpoint(), place);
+    actor.add(restoring);
     actor.then(() -> {
+      log.log().noteLoaded(restoring.heapBytes);
       restoresUnderWay--;
       replica.flushSoon();
     });
@@ -187,9 +213,12 @@ final class Feed {
   private static final class Restoring implements Actor.Job {
     private final Machine machine;
     private final CheckpointReader pieces;
+    private final LoadingLine.Place place;
     private Machine.@Nullable Restore restore;
+    private long heapBytes;
 
-    Restoring(Machine machine, CheckpointReader pieces) {
+    Restoring(Machine machine, CheckpointReader pieces, LoadingLine.Place place) {
+      this.place = place;
       this.machine = machine;
       this.pieces = pieces;
     }
@@ -200,12 +229,23 @@ final class Feed {
         restore = machine.restore();
       }
       if (pieces.hasNext()) {
-        restore.add(pieces.next());
+        if (place.mayLoad()) {
+          byte[] piece = pieces.next();
+          restore.add(piece);
+          heapBytes = restore.heapBytes();
+          place.noteLoaded(piece.length, heapBytes);
+        }
         return false;
       }
       pieces.close();
+      place.noteAllLoaded();
       restore.finish();
       return true;
+    }
+
+    @Override
+    public long restMillis() {
+      return place.waits() ? ROOM_RECHECK_MILLIS : 0;
     }
 
     @Override

@@ -50,6 +50,12 @@ final class NodeRoom {
     return Math.max(LEAST_ROOM_CHANGE_BYTES, Math.abs(memory.freeTupleBytes()) / ROOM_PARTS);
   }
 
+  /** What a start may load beyond the present tuples. The reserve has room for the least. */
+  long spareAtStartBytes() {
+    long reserveBytes = memory.limitBytes() - memory.tuplesLimitBytes();
+    return Math.max(reserveBytes / 4 * 3, memory.freeTupleBytes() / 2);
+  }
+
   void reviewIfChanged() {
     long freeBytes = memory.freeTupleBytes();
     if (Math.abs(freeBytes - reviewedFreeBytes) >= slackBytes()) {

@@ -123,6 +123,7 @@ final class Replica implements Environment {
     }
     closed = true;
     gate.close();
+    feed.close();
     actor.close();
     retention.close();
     unweighed.applied(Long.MAX_VALUE);
@@ -187,13 +188,16 @@ final class Replica implements Environment {
     return feed.isRestoring();
   }
 
+  /** One that waits for others to catch up must not keep them from doing so. */
   private long loadingBytes() {
-    return feed.isRestoring() ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L) : 0;
+    return feed.isRestoring() && !feed.awaitsRoom()
+        ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L)
+        : 0;
   }
 
   /** What it is reading from its own disk, if no leader has said how much memory that will take. */
   long unweighedFileBytes() {
-    if (headroom.comingBytes(0) > 0) {
+    if (headroom.comingBytes(0) > 0 || feed.awaitsRoom()) {
       return 0;
     }
     boolean replays = !headroom.waits() && (raft.leader() != 0 || feed.isYoung());
@@ -205,6 +209,11 @@ final class Replica implements Environment {
     if (holds.index() > log.lastIndex()) {
       headroom.putOff();
     }
+  }
+
+  /** Whether a leader has told it of a state that it has yet to reach. */
+  boolean isBehindLeadersWord() {
+    return headroom.waits() || headroom.comingBytes(feed.index()) > 0;
   }
 
   boolean isUndecided() {
@@ -404,6 +413,12 @@ final class Replica implements Environment {
     // One that only this leader cannot reach would follow its successor.
     boolean hasRoom = (links.reachable(voter) || owner.isUp(voter)) && links.full(voter).isEmpty();
     return hasRoom ? allowances.of(voter).quotaBytes() : 0;
+  }
+
+  void noteSizeForCheckpoints() {
+    if (!feed.isRestoring()) {
+      log.log().noteHeapBytes(storedBytes());
+    }
   }
 
   void checkpoint() {

@@ -42,6 +42,8 @@ public final class GroupLog {
   /** About the size that a new checkpoint would have, if that has been said. */
   long stateBytes = Long.MAX_VALUE;
 
+  final Shrinkage shrinkage = new Shrinkage();
+
   private Optional<Boot> beforeReboot = Optional.empty();
 
   /**
@@ -255,6 +257,16 @@ public final class GroupLog {
     return new CheckpointReader(storage.disk(), group, checkpoint.orElseThrow());
   }
 
+  /** Says what its checkpoint's state took on the heap, once that has been loaded. */
+  public void noteLoaded(long heapBytes) {
+    shrinkage.loaded(heapBytes);
+  }
+
+  /** Says what its state takes now, so that one which has shrunk is saved again. */
+  public void noteHeapBytes(long bytes) {
+    shrinkage.note(bytes);
+  }
+
   /** Writes this replica's own state; {@code done} is as in {@link CheckpointWriter#finish}. */
   public void writeCheckpoint(
       long index, long term, byte[] meta, Image image, Consumer<Boolean> done) {
@@ -264,6 +276,7 @@ public final class GroupLog {
           done.accept(adopted);
         };
     CheckpointWriter target = receiveCheckpoint(index, term, meta);
+    shrinkage.beginCheckpoint(image.sizeBytes());
     underWay.add(new Writing(index, storage.writeImage(image, target, ended)));
     abandonBefore(checkpointIndex());
   }
@@ -287,6 +300,7 @@ public final class GroupLog {
    * if the log holds this index with this term; otherwise the log ends at the checkpoint.
    */
   public CheckpointWriter receiveCheckpoint(long index, long term, byte[] meta) {
+    shrinkage.beginCheckpoint(0);
     return storage.newCheckpoint(this, index, term, meta);
   }
 
@@ -304,6 +318,7 @@ public final class GroupLog {
     }
     Optional<Checkpoint> old = checkpoint;
     checkpoint = Optional.of(next);
+    shrinkage.adoptCheckpoint();
     unansweredRequests = 0;
     abandonBefore(next.index());
     save();

@@ -77,6 +77,11 @@ final class ImageWriter {
     return aheadBytes > 0 ? 0 : Math.clamp(diskBytes, 1, atOnceBytes) - underWayBytes;
   }
 
+  /** The same for checkpoints that cannot wait for the log to grow. */
+  long roomOutOfTurnBytes(long diskBytes) {
+    return Math.clamp(diskBytes, 1, MAX_AT_ONCE_BYTES) - underWayBytes;
+  }
+
   static long costBytes(long sizeBytes) {
     return Math.max(sizeBytes, MIN_COST_BYTES);
   }

@@ -71,6 +71,7 @@ public final class Storage implements AutoCloseable {
   private boolean listsCheckpoints;
   private boolean hasUnlistedCheckpoint;
   private long largestImageBytes;
+  private long mostPassingBytes = Long.MAX_VALUE;
   private long chargedBytes;
   private long nextFreeSpaceNanos;
 
@@ -276,6 +277,11 @@ public final class Storage implements AutoCloseable {
     if (known != null) {
       known.stateBytes = bytes;
     }
+  }
+
+  /** Sets how much more memory than its present states a start of the node may need. */
+  public void allowAtStart(long bytes) {
+    mostPassingBytes = bytes;
   }
 
   /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
@@ -523,8 +529,8 @@ public final class Storage implements AutoCloseable {
   private List<GroupLog> chooseCheckpoints(long usualBytes, long budgetBytes) {
     boolean tooLong = log.sizeBytes() > usualBytes && log.segmentCount() > 2;
     long oldestEnd = log.oldestEnd();
-    long roomBytes = images.roomBytes(room.checkpointBytes());
-    List<GroupLog> due = new ArrayList<>();
+    List<GroupLog> due = chooseShrunken();
+    long roomBytes = due.isEmpty() ? images.roomBytes(room.checkpointBytes()) : 0;
     for (GroupLog group : groups.values()) {
       boolean pins = tooLong && group.needsBefore(oldestEnd);
       if (group.isWritingCheckpoint() || !(pins || hasManyEntries(group) || wouldFreeRoom(group))) {
@@ -541,13 +547,48 @@ public final class Storage implements AutoCloseable {
     return due;
   }
 
+  /**
+   * These are the groups whose checkpoints are mostly of rows that have gone. If a start would take
+   * too much memory, they are also those that have shrunk by more than the average.
+   */
+  private List<GroupLog> chooseShrunken() {
+    long passingBytes = 0;
+    long stateBytes = 0;
+    for (GroupLog group : groups.values()) {
+      passingBytes += group.shrinkage.passingBytes();
+      stateBytes += group.shrinkage.stateBytes();
+    }
+    long roomBytes = images.roomOutOfTurnBytes(room.checkpointBytes());
+    List<GroupLog> due = new ArrayList<>();
+    for (GroupLog group : groups.values()) {
+      Shrinkage own = group.shrinkage;
+      boolean burdensStart =
+          passingBytes > mostPassingBytes
+              && own.passingBytes() > 0
+              && (double) own.passingBytes() * stateBytes
+                  >= (double) passingBytes * own.stateBytes();
+      if (roomBytes > 0
+          && (burdensStart || own.hasHalved(options.segmentBytes() / 4))
+          && mayCheckpoint(group)
+          && !group.isWritingCheckpoint()) {
+        due.add(group);
+        group.askedForCheckpoint();
+        roomBytes -= ImageWriter.costBytes(own.stateBytes());
+      }
+    }
+    return due;
+  }
+
+  private static boolean mayCheckpoint(GroupLog group) {
+    return group.lastIndex() > group.checkpointIndex() && !group.declinedCheckpoint();
+  }
+
   /** Replies expire, and rows are removed, in entries too small to call for a checkpoint. */
   private boolean wouldFreeRoom(GroupLog group) {
     long freedBytes = group.checkpointBytes() - group.stateBytes;
     return full().isPresent()
         && freedBytes > Math.max(group.checkpointBytes(), options.segmentBytes()) / 4
-        && group.lastIndex() > group.checkpointIndex()
-        && !group.declinedCheckpoint();
+        && mayCheckpoint(group);
   }
 
   private boolean hasManyEntries(GroupLog group) {

@@ -21,6 +21,9 @@ public interface Machine {
    */
   default void forgetPast() {}
 
+  /** Carries out any entries that it has put off, so that the node's account shows their effect. */
+  default void settle() {}
+
   /** This replica now leads, and every earlier entry is committed and applied. */
   void lead(Leadership leadership);
 
@@ -83,6 +86,11 @@ public interface Machine {
   /** An image being read back. Until {@link #finish}, the machine is asked nothing else. */
   interface Restore {
     void add(byte[] piece);
+
+    /** What the pieces so far take, if the machine counts that. */
+    default long heapBytes() {
+      return 0;
+    }
 
     void finish();
   }

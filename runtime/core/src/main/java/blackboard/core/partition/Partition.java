@@ -297,6 +297,12 @@ public final class Partition implements Machine {
   }
 
   @Override
+  public void settle() {
+    committed.applyAll();
+    charge();
+  }
+
+  @Override
   public void lead(Leadership leadership) {
     practice.dropSample();
     askForRunningRevision();
@@ -636,13 +642,19 @@ public final class Partition implements Machine {
         var in = new Input(piece);
         EntryHeader.readFormat(in);
         Delta.apply(in, restored);
-        footprint.setSize(heapBytes(restored));
+        footprint.setSize(Partition.this.heapBytes(restored));
         // Pins give way to the pieces.
         surroundings.oldStates().enforce();
       }
 
       @Override
+      public long heapBytes() {
+        return restored.heapBytes();
+      }
+
+      @Override
       public void finish() {
+        storedBytes = restored.heapBytes();
         Phase phase = Meta.of(restored, spec.firstVersion()).phase();
         position = new EntryHeader(phase);
         snapshots.restored(restored, phase, spec.firstVersion());
