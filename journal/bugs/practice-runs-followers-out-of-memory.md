@@ -11,6 +11,11 @@ A limit in the store cannot do this: a take's patches make the live state copy t
 
 The tester also read that followers practised on tasks that had looped or overflowed at their leader. A leader now gives no time for such a sample, so nobody runs it. A replay skips a sample that took longer than a sample lasts.
 
-**Test.** `PracticeTest`, with partitions of 0 to 50% of the heap.
+**That was not all.** With only this, the script ended the *leader* once, on a crowded machine. Its log was lost, and reading showed two more places where a few bytes of patches copy a whole partition beside the version that holds it:
+
+- A deposed leader copied every row that its lost entries had patched. It now patches them back, by further records of the journal, so every fork still reads what it had. It still copies if that journal has just closed.
+- A follower's first patch of a row after a start copies it, and old states gave way only after the whole entry. They now do so after each MiB. A checkpoint that is being written still holds the follower back only between entries.
+
+**Tests.** `PracticeTest`, with partitions of 0 to 50% of the heap, and `CopiedRowsTest`.
 
 **Cost.** A partition is not practised if it takes more than half of the room that its node has left for old states. Alone on a node, that is about 22% of the heap.

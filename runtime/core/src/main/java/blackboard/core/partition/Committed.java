@@ -56,14 +56,18 @@ final class Committed {
       return;
     }
     while (isBehind()) {
-      Delta.apply(unapplied.remove(), store);
-      if (store.droppedBytes() > MUCH_BYTES) {
-        held.charge(store.takeDropped());
-        rewritten.accept(store);
-      }
+      Delta.apply(unapplied.remove(), store, this::chargeIfMuch);
+      chargeIfMuch();
     }
     held.charge(store.takeDropped());
     unappliedBytes = 0;
+  }
+
+  private void chargeIfMuch() {
+    if (store.droppedBytes() > MUCH_BYTES) {
+      held.charge(store.takeDropped());
+      rewritten.accept(store);
+    }
   }
 
   Store store() {
@@ -89,6 +93,8 @@ final class Committed {
   /** Takes a copy that it can change, since readers may have the state that it led with. */
   void thaw() {
     store = store.fork();
+    store.undoOtherForks();
+    held.charge(store.takeDropped());
   }
 
   /** Leaves all rows to the states that are still held, and forgets the entries that wait. */
@@ -99,7 +105,7 @@ final class Committed {
       store = new Store(regionBytes);
       return;
     }
-    thaw();
+    store = store.fork();
     for (int tree = 0; tree < store.treeCount(); tree++) {
       store.clear(tree);
     }

@@ -154,9 +154,17 @@ public final class Delta {
 
   /** Applies the delta that fills the rest of the input. */
   public static void apply(Input in, Store store) {
+    apply(in, store, () -> {});
+  }
+
+  /** A patch of a few bytes may copy a large row, so {@code beforePatch} can make room for it. */
+  public static void apply(Input in, Store store, Runnable beforePatch) {
     walk(
         in,
-        (tree, high, low, row) -> store.patch(tree, high, low, row, in),
+        (tree, high, low, row) -> {
+          beforePatch.run();
+          return store.patch(tree, high, low, row, in);
+        },
         (tree, high, low, row, bytes) -> {
           if (bytes == null) {
             store.remove(tree, high, low, row);

@@ -53,6 +53,10 @@ final class Journal {
     return Objects.requireNonNull(tail);
   }
 
+  boolean isOpen() {
+    return tail != null;
+  }
+
   /** Closes it if it is long enough. Rows that have gone count only up to the store's size. */
   boolean staysOpen(LongSupplier storeBytes) {
     if (tail != null && tail.start > judgedStart) {

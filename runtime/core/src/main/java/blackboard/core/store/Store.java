@@ -350,8 +350,7 @@ public final class Store {
   }
 
   /**
-   * Passes over the patches of other forks, such as a deposed leader's, by taking its own copies of
-   * their rows.
+   * Passes over the patches of other forks by taking its own copies of their rows.
    */
   private void catchUp() {
     Journal journal = cursor.journal;
@@ -363,6 +362,27 @@ public final class Store {
     cursor = journal.staysOpen(this::sizeBytes) ? new JournalCursor(journal) : JournalCursor.NONE;
   }
 
+  /**
+   * Passes over the patches of forks that have been given up, by patching their rows back. A {@link
+   * #catchUp} would copy them all at once, while older states keep the originals.
+   */
+  public void undoOtherForks() {
+    Journal journal = cursor.journal;
+    if (cursor.position() == journal.end() || !journal.isOpen()) {
+      return;
+    }
+    cursor.forEachPatched(
+        journal.end(),
+        key -> {
+          PatchedRow row = rowIfBehind(key);
+          if (row != null) {
+            journal.apply(key, row, new Input(Patch.between(row.bytes, cursor.copyOf(row))));
+          }
+        });
+    dropLaterRecords();
+    cursor.moveToEnd();
+  }
+
   /** Catching up replaces pages, so it must be over before a comparison {@link #share}s rows. */
   void prepareToShare() {
     if (owner != null) {
@@ -371,13 +391,18 @@ public final class Store {
   }
 
   private void copyIfBehind(RowKey key) {
-    Leaf leaf = leaf(key);
-    int index = leaf == null ? -1 : leaf.find(key);
-    PatchedRow patched = leaf == null || index < 0 ? null : leaf.patchedRow(index);
-    if (patched != null && cursor.isBehind(patched)) {
+    PatchedRow patched = rowIfBehind(key);
+    if (patched != null) {
       byte[] copy = cursor.copyOf(patched);
       putUnobserved(key.tree(), key.high(), key.low(), key.row(), copy, 0, copy.length);
     }
+  }
+
+  private @Nullable PatchedRow rowIfBehind(RowKey key) {
+    Leaf leaf = leaf(key);
+    int index = leaf == null ? -1 : leaf.find(key);
+    PatchedRow patched = leaf == null || index < 0 ? null : leaf.patchedRow(index);
+    return patched != null && cursor.isBehind(patched) ? patched : null;
   }
 
   /** Returns whether the row was there. */
