@@ -17,6 +17,9 @@ public enum FormatChange {
   /** A node accepts named tokens under a lease, and the map lists those that left unheard. */
   NODE_LEASES(8),
 
+  /** The replies to completions lie many to a row, where an earlier leader would not look. */
+  PACKED_REPLIES(8),
+
   /** A restore may shut a dropped space's tokens out although its caller's is one of them. */
   SHUTTING_OUT_TOKENS(8),
 

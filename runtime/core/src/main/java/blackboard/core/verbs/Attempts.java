@@ -98,7 +98,7 @@ final class Attempts {
     if (change instanceof Request.Write write) {
       sessions.refuseRivalOf(write);
     }
-    return switch (sessions.earlier(change.id())) {
+    return switch (sessions.earlier(change)) {
       case Sessions.Earlier.Replied(byte[] reply) when !sessions.givesWay(reply, change) ->
           replay(call, change, reply, turn);
       case Sessions.Earlier.Replied _, Sessions.Earlier.None _ -> firstCopy(call, change, turn);
@@ -254,6 +254,8 @@ final class Attempts {
     byte[] bytes = Outgoing.REPLIES.encode(reply);
     if (call.request instanceof Request.Take take && reply instanceof Reply.Delivered) {
       sessions.recordTaken(take, bytes);
+    } else if (call.request instanceof Request.Complete && reply instanceof Reply.Saved) {
+      sessions.recordCompleted(id, bytes);
     } else if (!(reply instanceof Reply.Drained)) {
       sessions.record(id, bytes);
     }

@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
  */
 public final class ReplyIndex {
   private static final int LEAST_SLOTS = 16;
+  private static final int SLOTS_PER_ROW = 2;
   private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
   /** An open hash table. A slot has half of a hash, and how far its row is past the base. */
@@ -24,6 +25,11 @@ public final class ReplyIndex {
 
   /** Of the last row that was read. An empty log numbers its rows afresh, and this shows it. */
   private long lastFingerprint;
+
+  /** About what an index of a store takes, on whichever replica has it. */
+  public static long bytesFor(Store store) {
+    return store.rowCount(Trees.SESSIONS) * SLOTS_PER_ROW * Long.BYTES;
+  }
 
   /** The number of the log's next row. */
   long nextRow() {
@@ -81,7 +87,7 @@ public final class ReplyIndex {
     long[] old = slots;
     long oldBase = baseRow;
     long rows = Math.max(store.rowCount(Trees.SESSIONS), Math.min(usedSlots, row - firstRow));
-    slots = new long[Math.toIntExact(LEAST_SLOTS + 2 * rows)];
+    slots = new long[Math.toIntExact(LEAST_SLOTS + SLOTS_PER_ROW * rows)];
     usedSlots = 0;
     baseRow = firstRow - 1;
     for (long slot : old) {

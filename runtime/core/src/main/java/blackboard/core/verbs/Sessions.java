@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import blackboard.wire.FormatChange;
 
 /**
  * The replies to clients' changes, stored with their effects so that a repeat changes nothing. Each
@@ -60,6 +61,7 @@ final class Sessions {
   private final Context context;
   private final Store store;
   private final ReplyLog replyLog;
+  private final PackedReplies packed;
   private @Nullable Row sweepFrom;
   private long sweptMillis;
 
@@ -86,11 +88,21 @@ final class Sessions {
     this.context = context;
     this.store = context.store;
     this.replyLog = new ReplyLog(store, replies);
+    this.packed = new PackedReplies(context, this);
   }
 
   /** Whether a call without an idempotency key has been served. */
   boolean hasOwnReply(RequestId id) {
     return !id.isShared() && id.sequence() >= 0 && read(store, id.session(), id.sequence()) != null;
+  }
+
+  /** A client asks for a completion's reply by repeating it, or by remembering nothing. */
+  Earlier earlier(Request.Change change) {
+    boolean mayBePacked =
+        change instanceof Request.Complete
+            || (change instanceof Request.Remember asking && asking.value().length == 0);
+    byte[] reply = mayBePacked ? packed.find(change.id()) : null;
+    return reply != null ? new Earlier.Replied(reply) : earlier(change.id());
   }
 
   Earlier earlier(RequestId id) {
@@ -153,6 +165,13 @@ final class Sessions {
   void recordTaken(Request.Take take, byte[] reply) {
     long patienceMillis = Math.clamp(take.taker().patienceMillis(), 0, Timings.RETRY_CHANGE_MILLIS);
     record(take.id(), reply, Math.max(0, patienceMillis - Timings.CALL_MILLIS));
+  }
+
+  /** For a completion of which no lease had ended. */
+  void recordCompleted(RequestId id, byte[] reply) {
+    if (!context.level().has(FormatChange.PACKED_REPLIES) || !packed.add(id, reply)) {
+      record(id, reply);
+    }
   }
 
   void record(RequestId id, byte[] reply) {
