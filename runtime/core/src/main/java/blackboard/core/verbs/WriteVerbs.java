@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Writes tuples, and removes the rows of tables. */
 record WriteVerbs(
-    Context context, Editor editor, Inbox inbox, Deliveries deliveries, TriggerLimit limit) {
+    Context context, Editor editor, Inbox inbox, Deliveries deliveries, TriggerLimit limit, RunGrowth growth) {
   Outcome write(Request.Write write, Turn turn) {
     editor.refuseIfHeld();
     Engine engine = turn.engine();
@@ -26,6 +26,10 @@ record WriteVerbs(
         : triggers > 0 && limit.admission().refuses(triggers)) {
       throw limit.refusal(editor.busy());
     }
+    boolean startsRun = triggers > 0 && engine.schema().inRuns();
+    if (startsRun) {
+      growth.refuseIfRunMayNotFit(write.tuples(), context.partition);
+    }
     List<Parcel> parcels = ownParcels(engine, write.tuples());
     deliveries.refuseIfBarred(() -> parcels.stream().map(Parcel::spot));
     return turn.follow(parcels.stream().map(Parcel::spot))
@@ -33,6 +37,9 @@ record WriteVerbs(
         .orElseGet(() -> {
           OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
           limit.admission().add(triggers);
+          if (startsRun) {
+            growth.noteSaved(write.tuples(), engine);
+          }
           return new Ready(editor.edit(new Edit.Add(parcels), engine));
         });
   }
