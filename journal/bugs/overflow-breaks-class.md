@@ -29,6 +29,9 @@ so probing less often saves only part of that. It would [park tasks that fire to
 **A fourth** would initialize the JDK's computing packages whole when a node starts. Those are 3,191 classes, which took 0.5 s and 10 MB outside the heap: a tenth of the smallest node's memory.
 It would still miss the locales' data, which lie in another module, and so was not taken either.
 
-**Cost.** A few milliseconds at a load; not measured.
+**A fifth** is the fourth, put off until the process first sees an overflow (`JdkInitializers`). Nodes whose programs never overflow pay nothing, and every later overflow finds the classes whole.
+What is left is a process whose very first overflow falls in an initializer, and the locales' data.
 
-**Test.** `JdkClassesTest`.
+**Cost.** A few milliseconds at a load; not measured. The first task that overflows holds its worker for about as long as the fourth attempt took.
+
+**Tests.** `JdkClassesTest`, and `JdkInitializersTest`, which broke `Duration` without the fifth.

@@ -146,6 +146,7 @@ public final class Budget {
   /** For the piece that has just ended with this failure; null unless that was for memory. */
   public @Nullable Retrial retrial(Throwable failure) {
     if (depth > 0) return null;
+    if (failure instanceof StackOverflowError) JdkInitializers.runOnce();
     StopReason last = verdict;
     StopReason.Memory memory = last != null && last.piece() == call - 1 ? last.memory() : null;
     if (memory == null && failure instanceof OutOfMemoryError) {
