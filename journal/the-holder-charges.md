@@ -37,4 +37,6 @@ The estimates stay, since they slow a load down gently. Behind them there is now
   Counting saved entries twice made a follower that was only slow drop out at half its allowance, which `OverloadTest` caught.
 - One task's grant that never fits is made after 1.5 s, if there is any room, since that task may be what frees some.
 
+These three were [mended later](bugs/last-lines-had-gaps.md).
+
 All of this was tested in the simulator only, and no speed was measured. A follower pays a few atomic operations for each append.

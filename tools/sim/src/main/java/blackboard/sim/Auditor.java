@@ -209,6 +209,11 @@ final class Auditor {
     }
 
     @Override
+    public long weigh(byte[] entry) {
+      return machine.weigh(entry);
+    }
+
+    @Override
     public void settle() {
       machine.settle();
     }

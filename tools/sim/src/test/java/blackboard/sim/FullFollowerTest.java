@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.sim.TreeSum.Note;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +61,33 @@ class FullFollowerTest {
     AsyncSpace hasty = script.space.within(Duration.ofMillis(500));
     assertThat(script.await(hasty.once("take").take(Match.of(Note.class)))).isPresent();
     script.await(hasty.write(new Note(2, new long[1000])));
+  }
+
+  /** Its leader has yet to hear that it is full, and cannot commit without it. */
+  @Test
+  void tinyRowsThatWouldEndItWaitUntilItHasRoom() {
+    SimNode leader = script.leader(script.partition(0));
+    script.cluster.nodes().stream()
+        .filter(it -> it.id() != leader.id() && it.id() != follower.id())
+        .forEach(SimNode::kill);
+    script.runFor(3 * SECONDS);
+    write(0);
+    Account memory = follower.memory();
+    long mostBytes = memory.limitBytes() / 8 * 9;
+    Runnable release = script.world.network().hold(leader.address(), follower.address());
+    var burst =
+        script.space.write(
+            LongStream.rangeClosed(1, 1000).mapToObj(it -> new Note(it, new long[0])).toList());
+    script.runFor(SECONDS / 10);
+    long expectedBytes = mostBytes - memory.heldBytes(Use.TUPLES) - 20_000;
+    memory.expectTuples(expectedBytes);
+    release.run();
+    script.runFor(2 * SECONDS);
+    assertThat(memory.heldBytes(Use.TUPLES) + expectedBytes).isLessThan(mostBytes);
+
+    memory.expectTuples(-expectedBytes);
+    script.await(burst);
+    assertThat(script.readAll(Note.class)).hasSize(1001);
   }
 
   private void fill() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -119,6 +120,34 @@ class LargeLoansTest {
     script.await(script.space.write(purges));
     script.finish();
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+  }
+
+  @Test
+  void aTaskWhoseRowsNeverFitIsParkedAndItsLikeFiresOnceThereIsRoom() {
+    Program program =
+        rules -> {
+          var ids = rules.ranged(2);
+          var entries = rules.bag(Entry.class, ids, Entry::id);
+          rules
+              .rule("look", rules.bag(Purge.class, ids, Purge::source))
+              .with(entries.all(Purge::id))
+              .fire((_, all, _) -> all.forEach(_ -> {}));
+        };
+    var script = new Script(3, 2, program, 8 << 20);
+    for (int i = 0; i < ROWS; i++) {
+      script.await(script.space.write(new Entry(1, new byte[5000])));
+    }
+    script.await(script.space.write(new Purge(0, 1)));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Purge.class)))).isOne();
+    assertThat(script.await(script.space.parked(1)).toString()).contains("half its room");
+
+    for (int left = ROWS; left > ROWS / 4; ) {
+      left -= script.await(script.space.take(Match.of(Entry.class), 10, Duration.ZERO)).size();
+    }
+    script.await(script.space.write(new Purge(0, 1)));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Purge.class)))).isOne();
   }
 
   @Test

@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Backup;
@@ -16,6 +17,8 @@ import blackboard.sim.HandoversTest.Event;
 import blackboard.sim.HandoversTest.Mail;
 import blackboard.sim.HandoversTest.Office;
 import blackboard.sim.HandoversTest.Sum;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -63,6 +66,22 @@ class TuplesInDoubtTest {
     assertThat(returnAll(script.space)).isEqualTo(new InDoubt.Resolved(0, 0));
     assertThat(stored(script.space)).containsExactlyElementsOf(ONE_OF_EACH);
     assertThat(listed(script.space)).isEmpty();
+  }
+
+  @Test
+  void theyStayListedWhileTheirNodesCouldNotHoldTheirTasks() {
+    begin(false, false);
+    holdAll(ONE_OF_EACH).forEach(Handover::leaveInDoubt);
+    script.runFor(10 * SECONDS);
+    List<Charge> others =
+        script.cluster.nodes().stream().map(it -> it.memory().open(Use.TUPLES)).toList();
+    others.forEach(it -> it.set(script.cluster.node(1).memory().limitBytes() / 100 * 95));
+    script.runFor(SECONDS);
+    assertThatThrownBy(() -> returnAll(script.space)).hasMessageContaining("has no room");
+
+    others.forEach(Charge::close);
+    script.runFor(SECONDS);
+    assertThat(returnAll(script.space)).isEqualTo(new InDoubt.Resolved(3, 0));
   }
 
   @ParameterizedTest

@@ -36,6 +36,9 @@ final class Clients {
   /** A connection that is read again may take this long to get through what has waited. */
   private static final long AFTER_PAUSE_NANOS = 1_000_000_000;
 
+  /** While others' answers have no room, a client that reads nothing for so long is closed. */
+  private static final long STOPPED_READER_NANOS = 2_000_000_000;
+
   private static final int MOST_NAMED = 10;
   private static final int LARGE_CALL_BYTES = 64 << 10;
   private static final String BUSY = "its node has too many large calls waiting";
@@ -233,6 +236,10 @@ final class Clients {
     private FormatLevel reads = FormatLevel.UNNAMED;
     private boolean paused;
 
+    // The least that it has been seen to leave unread since its last large answer, and when.
+    private long leastQueuedBytes = Long.MAX_VALUE;
+    private long readNanos;
+
     Client(Connection connection) {
       this.connection = connection;
       pushes = new Pushes(connection, loop::schedule);
@@ -289,14 +296,28 @@ final class Clients {
       return new Redirect(call, 0, code.words(), true, code);
     }
 
-    /** All clients have a bound together too. One that has read everything is always answered. */
+    /** All clients have a bound together too, which is higher for one that has read everything. */
     private boolean isSwamped() {
       long own = connection.queuedBytes();
       long most = Math.max(MIN_UNREAD_BYTES, 2 * limits.queueBytes());
+      if (unreadBytes() > 3 * most) {
+        behind.stream().filter(Client::hasStoppedReading).toList().forEach(Client::close);
+      }
       boolean swamped =
-          own > most || (own > ReceivedCall.LARGE_ANSWER_BYTES && unreadBytes() > 2 * most);
-      behind.add(this);
+          own > most || unreadBytes() > (own > ReceivedCall.LARGE_ANSWER_BYTES ? 2 : 3) * most;
+      if (!swamped) {
+        leastQueuedBytes = Long.MAX_VALUE;
+        behind.add(this);
+      }
       return swamped;
+    }
+
+    private boolean hasStoppedReading() {
+      if (connection.queuedBytes() < leastQueuedBytes) {
+        leastQueuedBytes = connection.queuedBytes();
+        readNanos = loop.nanos();
+      }
+      return loop.nanos() - readNanos > STOPPED_READER_NANOS;
     }
 
     @Override

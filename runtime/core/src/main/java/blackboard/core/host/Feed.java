@@ -1,6 +1,7 @@
 package blackboard.core.host;
 
 import blackboard.core.limits.Limits;
+import blackboard.core.log.Checkpoint;
 import blackboard.core.log.CheckpointReader;
 import blackboard.core.log.Entry;
 import blackboard.core.machine.Image;
@@ -8,11 +9,10 @@ import blackboard.core.machine.Machine;
 import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Raft;
+import blackboard.wire.Group;
 import blackboard.wire.memory.Account;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import blackboard.core.log.Checkpoint;
-import blackboard.wire.Group;
 
 /**
  * Brings a machine up to the commit index, from the checkpoint and then from the log, and takes

@@ -63,7 +63,8 @@ final class LoadingLine {
         isFirst = false;
         aheadBytes += other.expectedBytes;
       }
-      // A replay may wait long for a leader, so only a certain lack of room is a reason to await it.
+      // A replay may wait long for a leader, so only a certain lack of room is a reason to await
+      // it.
       long ownBytes = aheadBytes > 0 ? expectedBytes : fileBytes - readBytes;
       return isFirst || aheadBytes + ownBytes <= freeBytes;
     }

@@ -92,7 +92,7 @@ final class Replica implements Environment {
     bypasses = new Bypasses(shared);
     group = stored.group();
     unweighed = new UnweighedEntries(shared.room());
-    unapplied = new UnappliedEntries(shared.memory());
+    unapplied = new UnappliedEntries(shared.memory(), machine);
     log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(Replica::membersOf).orElse(founders);
     raft = new Raft(self, log, base, limits.windowBytes(), this);
@@ -317,14 +317,19 @@ final class Replica implements Environment {
 
   private boolean makesRoomFor(int leader, Message.Append append) {
     long lastIndex = log.lastIndex();
+    long bytes = unapplied.weigh(append, lastIndex);
     // An outgrown one has already been judged, and gets only what its leader cannot do without.
-    if (!headroom.waits() && !unapplied.admit(append, lastIndex, isSpare)) {
+    if (!headroom.waits() && !unapplied.admit(append, bytes, lastIndex, isSpare)) {
+      return false;
+    }
+    // A group that needs this replica had better wait: the entries would end it at every start.
+    if (!shared.memory().couldSurviveTuples(bytes)) {
       return false;
     }
     if (!unweighed.admit(leader, append, lastIndex)) {
       return false;
     }
-    unapplied.add(append, lastIndex);
+    unapplied.add(append, bytes);
     return true;
   }
 

@@ -1,9 +1,13 @@
 package blackboard.core.host;
 
+import blackboard.core.log.Entry;
+import blackboard.core.machine.Machine;
 import blackboard.core.raft.Message.Append;
+import blackboard.core.raft.Raft;
 import blackboard.wire.memory.Account;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Sets room aside for the entries that a follower saves, since it must then apply them. Leaders
@@ -12,7 +16,11 @@ import java.util.function.BooleanSupplier;
 final class UnappliedEntries {
   private record Saved(long lastIndex, long bytes) {}
 
+  /** Tiny triggers take about so many times their bytes. Further from the line none is weighed. */
+  private static final int MOST_TIMES_LOGGED = 32;
+
   private final Account memory;
+  private final Machine machine;
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
 
   /** The size of the last append that had no room, until there is some. */
@@ -21,7 +29,8 @@ final class UnappliedEntries {
   /** The probes since then from a leader that has committed nothing without this replica. */
   private int barrenProbes;
 
-  UnappliedEntries(Account memory) {
+  UnappliedEntries(Account memory, Machine machine) {
+    this.machine = machine;
     this.memory = memory;
   }
 
@@ -29,10 +38,11 @@ final class UnappliedEntries {
    * Whether to heed an append. Once one had no room, none is heeded until that one would have,
    * unless the group cannot commit without this replica.
    *
+   * @param bytes the result of {@link #weigh}
    * @param isSpare whether the other voters that it can reach are a majority
    */
-  boolean admit(Append append, long ownLastIndex, BooleanSupplier isSpare) {
-    long wanted = Math.max(bytesOf(append, ownLastIndex), refusedBytes);
+  boolean admit(Append append, long bytes, long ownLastIndex, BooleanSupplier isSpare) {
+    long wanted = Math.max(bytes, refusedBytes);
     if (memory.mayExpectTuples(wanted)) {
       refusedBytes = 0;
       barrenProbes = 0;
@@ -56,19 +66,26 @@ final class UnappliedEntries {
   }
 
   /** For an append that is about to be saved. */
-  void add(Append append, long ownLastIndex) {
-    long bytes = bytesOf(append, ownLastIndex);
+  void add(Append append, long bytes) {
     if (bytes > 0) {
       saved.add(new Saved(append.previousIndex() + append.entries().size(), bytes));
       memory.expectTuples(bytes);
     }
   }
 
-  private static long bytesOf(Append append, long ownLastIndex) {
+  /** What the entries that are new to the replica may add to its state. */
+  long weigh(Append append, long ownLastIndex) {
+    long bytes = sum(append, ownLastIndex, entry -> entry.body().length);
+    return memory.couldExpectTimes(MOST_TIMES_LOGGED, bytes)
+        ? bytes
+        : sum(append, ownLastIndex, it -> it.kind() == Raft.DATA ? machine.weigh(it.body()) : 0);
+  }
+
+  private static long sum(Append append, long ownLastIndex, ToLongFunction<Entry> weight) {
     long bytes = 0;
     long known = ownLastIndex - append.previousIndex();
     for (long i = known; known >= 0 && i < append.entries().size(); i++) {
-      bytes += append.entries().get((int) i).body().length;
+      bytes += weight.applyAsLong(append.entries().get((int) i));
     }
     return bytes;
   }

@@ -15,6 +15,11 @@ public interface Machine {
   /** Applies a committed entry that this replica did not propose in its present term. */
   void apply(byte[] entry);
 
+  /** The most memory that an entry can add to the state. Any thread may ask. */
+  default long weigh(byte[] entry) {
+    return entry.length;
+  }
+
   /**
    * The entries so far were committed long ago, so no reader will come for the states that they
    * passed through. A replay runs through minutes of those in a second.

@@ -122,7 +122,7 @@ public final class Partition implements Machine {
 
   private volatile @Nullable OldestTuples oldest;
   private @Nullable Schema weighed;
-  private @Nullable TupleOverheads weights;
+  private volatile @Nullable TupleOverheads weights;
   private volatile Urgency urgency = Urgency.ROUTINE;
   private volatile PartitionTable table;
   private volatile long nextTimerMillis = Long.MAX_VALUE;
@@ -263,11 +263,31 @@ public final class Partition implements Machine {
     var in = new Input(entry);
     moveTo(EntryHeader.read(in));
     committed.add(in);
-    practice.hear(EntryHeader.cueOf(entry), storedBytes, () -> committed.hold(Purpose.SPARE_VERSION));
+    practice.hear(
+        EntryHeader.cueOf(entry), storedBytes, () -> committed.hold(Purpose.SPARE_VERSION));
     // A small entry can replace much, and a pause must come before the room has gone.
     if (storedBytes > surroundings.memory().freeOldStateBytes() && held.anyFor(Purpose.IMAGE)) {
       makeRoom(committed.store());
     }
+  }
+
+  @Override
+  public long weigh(byte[] entry) {
+    var in = new Input(entry);
+    var _ = EntryHeader.read(in);
+    TupleOverheads known = weights;
+    long[] bytes = {0};
+    Delta.readAllButPatches(
+        in,
+        (tree, _, _, _, row) -> {
+          int type = Trees.typeOf(tree);
+          if (row != null && known != null && type >= 0 && tree == Trees.tuples(type)) {
+            bytes[0] += known.of(type, row.length);
+          } else if (row != null) {
+            bytes[0] += row.length + Store.ROW_OVERHEAD_BYTES;
+          }
+        });
+    return bytes[0];
   }
 
   @Override
@@ -555,11 +575,12 @@ public final class Partition implements Machine {
       snapshots.allowAhead(table.runsAhead(group.partition()));
       weights = new TupleOverheads(schema);
     }
-    return store.heapBytes() + taskBytes(store);
+    return store.heapBytes() + taskBytes(store) + ReplyIndex.bytesFor(store);
   }
 
   private long taskBytes(Store store) {
-    return weights == null ? 0 : weights.ofTasks(store);
+    TupleOverheads known = weights;
+    return known == null ? 0 : known.ofTasks(store);
   }
 
   private boolean isShortOfRoom() {

@@ -4,11 +4,11 @@ import blackboard.core.ledger.Cue;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.HeldState;
 import blackboard.wire.Group;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.SpaceSpec;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import blackboard.wire.memory.Charge;
-import blackboard.wire.memory.Use;
 
 /**
  * Keeps a follower ready to lead. The JVM compiles only code that runs, and a whole space waits for

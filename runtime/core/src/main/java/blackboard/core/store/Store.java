@@ -349,9 +349,7 @@ public final class Store {
     }
   }
 
-  /**
-   * Passes over the patches of other forks by taking its own copies of their rows.
-   */
+  /** Passes over the patches of other forks by taking its own copies of their rows. */
   private void catchUp() {
     Journal journal = cursor.journal;
     if (cursor.position() == journal.end()) {

@@ -6,6 +6,7 @@ import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import blackboard.wire.FormatChange;
 
 /**
  * The replies to clients' changes, stored with their effects so that a repeat changes nothing. Each

@@ -15,7 +15,12 @@ import java.util.stream.Stream;
 
 /** Writes tuples, and removes the rows of tables. */
 record WriteVerbs(
-    Context context, Editor editor, Inbox inbox, Deliveries deliveries, TriggerLimit limit, RunGrowth growth) {
+    Context context,
+    Editor editor,
+    Inbox inbox,
+    Deliveries deliveries,
+    TriggerLimit limit,
+    RunGrowth growth) {
   Outcome write(Request.Write write, Turn turn) {
     editor.refuseIfHeld();
     Engine engine = turn.engine();

@@ -3,8 +3,11 @@ package blackboard.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.core.room.OldStateBudget;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -12,9 +15,6 @@ import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import blackboard.core.room.OldStateBudget;
-import blackboard.wire.memory.Account;
-import blackboard.wire.memory.Use;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -114,6 +114,17 @@ public final class Account {
     return bytes <= FEW_BYTES || heldBytes(Use.TUPLES) + storedBytes + bytes <= lastLineBytes();
   }
 
+  /** Whether those and so many more would fit even if each took many times its bytes. */
+  public boolean couldExpectTimes(int times, long bytes) {
+    return heldBytes(Use.TUPLES) + times * (expected.get() + bytes) <= lastLineBytes();
+  }
+
+  /** Whether the heap could bear them at all, for what must not be refused if it can be helped. */
+  public boolean couldSurviveTuples(long bytes) {
+    return bytes <= FEW_BYTES
+        || heldBytes(Use.TUPLES) + expected.get() + bytes <= limitBytes / 8 * 9;
+  }
+
   /** The bookkeeping of all replicas may still grow a little past this. */
   public long lastLineBytes() {
     return limitBytes / 64 * 63;

@@ -343,7 +343,7 @@ public final class Runner {
     }
     if (round != null && round.lacksRowsOf(task)) {
       throw new IllegalStateException(
-          "a task may see at most %d bytes of tuples on another partition"
+          "a task may see at most %d bytes of tuples on another partition, within half its room"
               .formatted(Letter.Grant.MAX_BYTES));
     }
     if (!attempt.fire(trigger)) {

@@ -34,7 +34,7 @@ public final class Reservations {
 
   private record Name(long partition, long round) {}
 
-  private record PutOff(List<Wanted> keys, long bytes, long sinceMillis) {}
+  private record PutOff(List<Wanted> keys, long triedBytes, long sinceMillis) {}
 
   /** A lent row is copied several times on its way, and other leaders lend too. */
   private static final int GRANTS_PER_FREE = 4;
@@ -42,8 +42,11 @@ public final class Reservations {
   /** So much is always lent, since its task may be what frees room. */
   private static final long LITTLE_BYTES = 4 << 10;
 
-  /** By then earlier grants are gone, and one that still does not fit takes all that is left. */
+  /** By then earlier grants are gone, and one that still does not fit may take twice as much. */
   private static final long PATIENCE_MILLIS = 1500;
+
+  /** Then the keys that do not fit are withheld, and their task is parked. */
+  private static final long GIVE_UP_MILLIS = 10_000;
 
   private static final long RETRY_MILLIS = 10;
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
@@ -197,13 +200,16 @@ public final class Reservations {
       return;
     }
     long fittingBytes = fittingBytes();
-    Letter.Grant grant =
-        pick(name, asked.keys, List.of(), asked.isDivisible ? fittingBytes : Long.MAX_VALUE);
-    if (asked.isDivisible || grant.rows().length <= fittingBytes) {
+    Letter.Grant grant = pick(name, asked.keys, List.of(), fittingBytes);
+    if (asked.isDivisible || isAllItCanBe(grant, fittingBytes)) {
       send(name, grant);
     } else {
-      putOff.put(name, new PutOff(asked.keys, grant.rows().length, context.clockMillis));
+      putOff.put(name, new PutOff(asked.keys, fittingBytes, context.clockMillis));
     }
+  }
+
+  private static boolean isAllItCanBe(Letter.Grant grant, long allowedBytes) {
+    return grant.withheld().isEmpty() || allowedBytes >= Letter.Grant.MAX_BYTES;
   }
 
   /** Makes the grants that have room by now. */
@@ -211,10 +217,18 @@ public final class Reservations {
     for (var each = putOff.entrySet().iterator(); each.hasNext(); ) {
       var next = each.next();
       PutOff it = next.getValue();
-      boolean isOverdue = context.clockMillis - it.sinceMillis >= PATIENCE_MILLIS;
-      if (it.bytes <= fittingBytes() || (isOverdue && room.freeBytesToLimit() > 0)) {
-        send(next.getKey(), pick(next.getKey(), it.keys, List.of(), Long.MAX_VALUE));
+      long waitedMillis = context.clockMillis - it.sinceMillis;
+      long allowedBytes = (waitedMillis < PATIENCE_MILLIS ? 1 : 2) * fittingBytes();
+      boolean givesUp = waitedMillis >= GIVE_UP_MILLIS && room.freeBytesToLimit() > 0;
+      if (!givesUp && allowedBytes <= it.triedBytes) {
+        continue;
+      }
+      Letter.Grant grant = pick(next.getKey(), it.keys, List.of(), allowedBytes);
+      if (givesUp || isAllItCanBe(grant, allowedBytes)) {
+        send(next.getKey(), grant);
         each.remove();
+      } else {
+        next.setValue(new PutOff(it.keys, allowedBytes, it.sinceMillis));
       }
     }
   }
