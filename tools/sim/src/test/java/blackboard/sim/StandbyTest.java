@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.backup.Follower;
@@ -385,7 +386,7 @@ class StandbyTest extends FollowedLedger {
         hidden().orElseThrow().partitions().stream()
             .map(
                 it -> it.replicas().stream().sorted(comparing(id -> !voters.contains(id))).toList())
-            .min(comparing(it -> it.stream().filter(voters::contains).count()))
+            .min(comparingLong(it -> it.stream().filter(voters::contains).count()))
             .orElseThrow();
     SimNode stale = script.cluster.node(replicas.getFirst());
     List<Integer> lost = replicas.subList(1, 3);
