@@ -24,6 +24,15 @@ A standby that is filled anew uses the same way: it falls silent, and replaces i
 
 Nothing is applied until all pages of a point are in the spool, so a forced promotion always has a whole point.
 
+A space of 169 MB in one partition, with 323 MiB of heap, outlasted a step that rewrote every row, and then a whole state that did.
+
+Three alternating runs each, of 1.15 million rows into one node on four busy cores, differed by less than their spread:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| `restore` | 6.6, 7.3 and 7.5 s | 7.3, 6.9 and 6.6 s |
+| A standby's start, fill and promotion | 6.6, 7.6 and 6.6 s | 7.4, 7.8 and 6.7 s |
+
 ## What is left
 
 - `promote` does not stop the original. A mark in the target would reach it only while its follower runs and can read the target, which is when nobody needs to promote. It would also let a drill stop the real space. `StandbyTest.knownIssueTheOriginal...` shows it.
