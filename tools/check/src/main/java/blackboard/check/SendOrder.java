@@ -23,6 +23,12 @@ final class SendOrder {
     sendings.merge(tuple, new Sending(partition, count++), (_, _) -> AMBIGUOUS);
   }
 
+  /** A tuple that comes back as a new write takes the place of one. */
+  void sentAgain(int partition, Value tuple) {
+    sendings.computeIfPresent(
+        tuple, (_, old) -> old.equals(AMBIGUOUS) ? old : new Sending(partition, count++));
+  }
+
   /** Notes a merge, and tells whether it came after every earlier one from its sender. */
   boolean merged(Value tuple, ReferenceSpace.Place place, long row) {
     Sending sending = sendings.getOrDefault(tuple, AMBIGUOUS);

@@ -191,7 +191,10 @@ final class SerialReplay {
           () ->
               at(returned) + show(List.of(value)) + " stayed away, but nobody had changed its row");
     }
-    if (returned.isLate()) space.arrivals.add(value);
+    if (returned.isLate()) {
+      space.arrivals.add(value);
+      order.sentAgain(partition, value);
+    }
     return verdict.check(
         ATOMIC,
         (!returned.isLate() || space.mayReturnLate(value)) && space.putBack(value),
