@@ -136,12 +136,16 @@ public final class Checkers {
       gone.add(listed);
     }
     atMost(ATOMIC, values(gone), tracedRemovals, "was taken or is in doubt, but never left");
-    Multiset<Value> lost =
-        Multiset.of(overwrites.notRemovedByKey(tracedRemovals.without(values(gone).toList())));
+    // A row that may have expired must not use up the removal by key that accounts for another.
+    List<Value> unexplained =
+        tracedRemovals.without(values(gone).toList()).stream()
+            .filter(it -> !mayExpire(it))
+            .toList();
+    Multiset<Value> lost = Multiset.of(overwrites.notRemovedByKey(unexplained));
     for (Value value : tracedRemovals.distinct()) {
       verdict.check(
           ATOMIC,
-          lost.count(value) == 0 || mayExpire(value),
+          lost.count(value) == 0,
           () ->
               value.decode(ending.schema())
                   + " was taken, but reached no client and is not in doubt");
