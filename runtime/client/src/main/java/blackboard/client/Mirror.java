@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -116,7 +117,9 @@ public final class Mirror implements AutoCloseable {
     this.maxBytes = maxBytes;
     this.waking = job -> wake(waking, job);
     for (Lane lane : Lane.values()) {
-      lines.put(lane, new FetchLine(open.client.network, lane.manners, roundTrip));
+      BooleanSupplier mustYield =
+          () -> lane != Lane.CATCHING_UP && line(Lane.CATCHING_UP).isHardAtWork();
+      lines.put(lane, new FetchLine(open.client.network, lane.manners, roundTrip, mustYield));
     }
     this.oldViews = new OldViews(() -> this.maxBytes / 3);
     this.startNanos = open.client.network.nanos();

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -395,68 +396,76 @@ final class MirrorTable {
     Futures.when(unlessClosed, _ -> {}, why -> fail(all, epoch, why));
   }
 
-  private CompletableFuture<?> send(Batch batch, List<Wanted> some, Epoch epoch, long millis) {
+  /** Gives the bytes that came. */
+  private CompletableFuture<Long> send(Batch batch, List<Wanted> some, Epoch epoch, long millis) {
     mirror.following().subscription(batch.partition).need();
-    fetch(batch.partition, some, new ArrayList<>(), Long.MIN_VALUE, epoch, batch.since, millis);
-    return CompletableFuture.allOf(
-        some.stream().map(Wanted::rows).toArray(CompletableFuture<?>[]::new));
+    return new Fetching(batch, epoch, millis).page(some, new ArrayList<>(), Long.MIN_VALUE);
   }
 
-  /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
-  private void fetch(
-      int partition,
-      List<Wanted> wanted,
-      List<Reply.Row> begun,
-      long fromRow,
-      Epoch epoch,
-      long since,
-      long timeoutMillis) {
-    List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
-    boolean isOfGap = since >= 0 && wanted.getFirst().order.lane == Lane.CATCHING_UP;
-    long sameFrom = lateChanges.get(partition).sameFrom(epoch.version, keys);
-    var request =
-        new Request.Fetch(epoch.version, sameFrom, since, typeId, keys, fromRow, Integer.MAX_VALUE);
-    var _ =
-        open.client
-            .onLoop(() ->
-                open.partitions.readAt(
-                    isOfGap ? mirror.following().bridger(partition) : null,
-                    partition,
-                    request,
-                    Reply.Fetched.class,
-                    timeoutMillis))
-            .thenAcceptAsync(
-                reply -> {
-                  var whole = new ArrayList<>(reply.keys());
-                  begun.addAll(whole.getFirst());
-                  whole.set(0, begun);
-                  List<Reply.Row> part = reply.rest().isEmpty() ? List.of() : whole.removeLast();
-                  if (whole.size() < wanted.size()) {
-                    fetch(
-                        partition,
-                        wanted.subList(whole.size(), wanted.size()),
-                        whole.isEmpty() ? begun : new ArrayList<>(part),
-                        reply.rest().map(Reply.NextRow::row).orElse(Long.MIN_VALUE),
-                        epoch,
-                        since,
-                        timeoutMillis);
-                  }
-                  absorb(wanted, whole, epoch);
-                },
-                open.client.background)
-            .exceptionally(failure -> {
-              fail(wanted, epoch, blamingTheLine(wanted.getFirst(), Futures.cause(failure)));
-              return null;
-            });
-  }
+  private final class Fetching {
+    private final Batch batch;
+    private final Epoch epoch;
+    private final long timeoutMillis;
 
-  /** A reader whose version has expired begins again, which would only make the line longer. */
-  private Throwable blamingTheLine(Wanted wanted, Throwable failure) {
-    return wanted.order.lane == Lane.SPARE
-            && mirror.line(Lane.SPARE).isCrowded()
-            && Futures.isRefusal(failure, Reason.EXPIRED)
-        ? FetchLine.tooMany()
-        : failure;
+    Fetching(Batch batch, Epoch epoch, long timeoutMillis) {
+      this.batch = batch;
+      this.epoch = epoch;
+      this.timeoutMillis = timeoutMillis;
+    }
+
+    /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
+    CompletableFuture<Long> page(List<Wanted> wanted, List<Reply.Row> begun, long fromRow) {
+      List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
+      long sameFrom = lateChanges.get(batch.partition).sameFrom(epoch.version, keys);
+      var request =
+          new Request.Fetch(
+              epoch.version, sameFrom, batch.since, typeId, keys, fromRow, Integer.MAX_VALUE);
+      return open.client
+          .onLoop(() -> read(request))
+          .thenApplyAsync(reply -> takeIn(reply, wanted, begun), open.client.background)
+          .whenComplete((_, failure) -> {
+            if (failure != null) fail(wanted, epoch, blamingTheLine(Futures.cause(failure)));
+          })
+          .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Reply.Fetched> read(Request.Fetch request) {
+      boolean isOfGap = batch.since >= 0 && batch.lane == Lane.CATCHING_UP;
+      return open.partitions.readAt(
+          isOfGap ? mirror.following().bridger(batch.partition) : null,
+          batch.partition,
+          request,
+          Reply.Fetched.class,
+          timeoutMillis);
+    }
+
+    private CompletableFuture<Long> takeIn(
+        Reply.Fetched reply, List<Wanted> wanted, List<Reply.Row> begun) {
+      long bytes =
+          reply.keys().stream().flatMap(List::stream).mapToLong(row -> row.bytes().length).sum();
+      var whole = new ArrayList<>(reply.keys());
+      begun.addAll(whole.getFirst());
+      whole.set(0, begun);
+      List<Reply.Row> part = reply.rest().isEmpty() ? List.of() : whole.removeLast();
+      CompletableFuture<Long> rest =
+          whole.size() == wanted.size()
+              ? completedFuture(0L)
+              : page(
+                  wanted.subList(whole.size(), wanted.size()),
+                  whole.isEmpty() ? begun : new ArrayList<>(part),
+                  reply.rest().map(Reply.NextRow::row).orElse(Long.MIN_VALUE));
+      absorb(wanted, whole, epoch);
+      return rest.thenApply(more -> bytes + more);
+    }
+
+    /** A reader whose version has expired begins again, which would only make the line longer. */
+    private Throwable blamingTheLine(Throwable failure) {
+      return batch.lane == Lane.SPARE
+              && mirror.line(Lane.SPARE).isCrowded()
+              && Futures.isRefusal(failure, Reason.EXPIRED)
+          ? FetchLine.tooMany()
+          : failure;
+    }
   }
 
   private void fail(List<Wanted> wanted, Epoch epoch, Throwable why) {

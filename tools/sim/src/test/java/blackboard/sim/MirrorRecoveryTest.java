@@ -240,7 +240,7 @@ class MirrorRecoveryTest {
     scene.shunOthersRows();
     List<CompletableFuture<?>> spare = new ArrayList<>();
     List<CompletableFuture<?>> insisted = new ArrayList<>();
-    long perSecond = scene.nodes.size() * OWN_SHELVES / FILL_SECONDS;
+    long perSecond = (long) scene.nodes.size() * OWN_SHELVES / FILL_SECONDS;
     for (int second = 0; second < 30; second++) {
       for (int tenth = 0; tenth < 10; tenth++) {
         for (int i = 0; i < perSecond; i++) spare.add(scene.readOthers(scene.mirror.latest()));

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -50,7 +51,10 @@ public final class FetchLine {
     }
   }
 
-  private static final int NARROWEST_WINDOW = 4;
+  /** So many keys may always be on their way, if the link carries them within the allowance. */
+  private static final int FEW_KEYS = 16;
+
+  private static final int LEAST_PART = 4;
   private static final int PARTS_OF_WINDOW = 8;
 
   /** A line with no more fetches than one reader may have at once is not long. */
@@ -64,6 +68,7 @@ public final class FetchLine {
   private final Network network;
   private final Manners manners;
   private final RoundTrip roundTrip;
+  private final BooleanSupplier mustYield;
 
   /** Readers of older views began earlier, so they finish before new ones are let in. */
   private final TreeSet<Waiter<?>> waiters =
@@ -76,24 +81,34 @@ public final class FetchLine {
   private int openKeys;
   private long lastTookMillis;
   private long activeMillis;
+  private double bytesPerKey = 1;
+
+  /** The quickest that a reply has lately come, in bytes a millisecond. The link is no slower. */
+  private double rate;
+
+  private long ratedMillis;
+  private long repliedMillis;
   private boolean ticking;
   private volatile long crowdedUntilMillis;
 
-  public FetchLine(Network network, Manners manners, RoundTrip roundTrip) {
+  /** It sends nothing while {@code mustYield} holds. */
+  public FetchLine(Network network, Manners manners, RoundTrip roundTrip, BooleanSupplier mustYield) {
+    this.mustYield = mustYield;
     this.network = network;
     this.manners = manners;
     this.roundTrip = roundTrip;
     window = manners.firstWindow;
     activeMillis = now();
+    repliedMillis = now() - MEMORY_MILLIS;
     crowdedUntilMillis = now();
   }
 
-  /** Hands each key either to {@code send}, in parts, or to {@code fail}. */
+  /** Hands the keys in parts to {@code send}, which gives the bytes that came, or to {@code fail}. */
   public <K> void add(
       long version,
       List<K> keys,
       long timeoutMillis,
-      Function<List<K>, CompletableFuture<?>> send,
+      Function<List<K>, CompletableFuture<Long>> send,
       BiConsumer<List<K>, Throwable> fail) {
     if (flights.isEmpty() && now() - activeMillis > MEMORY_MILLIS) window = manners.firstWindow;
     waiters.add(new Waiter<>(version, keys, timeoutMillis, send, fail));
@@ -103,6 +118,11 @@ public final class FetchLine {
   /** Whether fetches have lately had to wait for long. Any thread may ask. */
   public boolean isCrowded() {
     return now() - crowdedUntilMillis < 0;
+  }
+
+  /** Whether it has use for more of the link than it gets. */
+  public boolean isHardAtWork() {
+    return !waiters.isEmpty() && now() - repliedMillis < MEMORY_MILLIS;
   }
 
   public static Refused tooMany() {
@@ -116,14 +136,33 @@ public final class FetchLine {
 
   private void advance() {
     activeMillis = now();
-    while (!waiters.isEmpty() && openKeys < (int) window) {
-      int part = Math.max(NARROWEST_WINDOW, (int) window / PARTS_OF_WINDOW);
+    while (!waiters.isEmpty() && openKeys < (int) window && !mustYield.getAsBoolean()) {
+      int part = Math.max(LEAST_PART, (int) window / PARTS_OF_WINDOW);
       waiters.removeFirst().sendPart(Math.min(part, (int) window - openKeys));
     }
     if (!waiters.isEmpty() && !ticking) {
       ticking = true;
       network.schedule(TICK_MILLIS, this::tick);
     }
+  }
+
+  /** A round trip of prompt replies widens the window by half, and one of late ones halves it. */
+  private void learn(Flight flight, long bytes) {
+    long now = now();
+    repliedMillis = now;
+    lastTookMillis = now - flight.sentMillis;
+    roundTrip.note(now, lastTookMillis);
+    bytesPerKey += (Math.max(1.0, (double) bytes / flight.keyCount) - bytesPerKey) / FEW_KEYS;
+    double ownRate = (double) bytes / (lastTookMillis + 1);
+    if (ownRate >= rate || now - ratedMillis > MEMORY_MILLIS) {
+      rate = ownRate;
+      ratedMillis = now;
+    }
+    boolean isLate = lastTookMillis > 2 * roundTrip.millis() + manners.queueMillis;
+    double change = isLate ? -flight.keyCount / 2.0 : waiters.isEmpty() ? 0 : flight.keyCount / 2.0;
+    // Replies are also late on a busy machine, where it would not help to ask for less.
+    double harmless = Math.clamp(rate * manners.queueMillis / bytesPerKey, 1, FEW_KEYS);
+    window = Math.clamp(window + change, harmless, manners.widestWindow);
   }
 
   private void tick() {
@@ -155,7 +194,7 @@ public final class FetchLine {
     final long timeoutMillis;
     final long cameMillis = now();
     long turn = turns++;
-    private final Function<List<K>, CompletableFuture<?>> send;
+    private final Function<List<K>, CompletableFuture<Long>> send;
     private final BiConsumer<List<K>, Throwable> fail;
     private final List<K> keys;
     private int sentCount;
@@ -164,7 +203,7 @@ public final class FetchLine {
         long version,
         List<K> keys,
         long timeoutMillis,
-        Function<List<K>, CompletableFuture<?>> send,
+        Function<List<K>, CompletableFuture<Long>> send,
         BiConsumer<List<K>, Throwable> fail) {
       this.version = version;
       this.keys = keys;
@@ -182,8 +221,14 @@ public final class FetchLine {
       }
       var flight = new Flight(part.size());
       var _ =
-          Futures.guarded(() -> send.apply(part).thenApply(_ -> true))
-              .whenCompleteAsync((_, failure) -> flight.end(failure == null), network);
+          Futures.guarded(() -> send.apply(part))
+              .whenCompleteAsync(
+                  (bytes, failure) -> {
+                    flight.land();
+                    if (failure == null) learn(flight, bytes);
+                    advance();
+                  },
+                  network);
     }
 
     void refuse(Refused why) {
@@ -193,7 +238,7 @@ public final class FetchLine {
 
   private final class Flight {
     final long sentMillis = now();
-    private final int keyCount;
+    final int keyCount;
 
     Flight(int keyCount) {
       this.keyCount = keyCount;
@@ -203,19 +248,6 @@ public final class FetchLine {
 
     void land() {
       if (flights.remove(this)) openKeys -= keyCount;
-    }
-
-    /** A round trip of prompt replies widens the window by half, and one of late ones halves it. */
-    void end(boolean succeeded) {
-      land();
-      if (succeeded) {
-        lastTookMillis = now() - sentMillis;
-        roundTrip.note(now(), lastTookMillis);
-        boolean isLate = lastTookMillis > 2 * roundTrip.millis() + manners.queueMillis;
-        double change = isLate ? -keyCount / 2.0 : waiters.isEmpty() ? 0 : keyCount / 2.0;
-        window = Math.clamp(window + change, NARROWEST_WINDOW, manners.widestWindow);
-      }
-      advance();
     }
   }
 }
