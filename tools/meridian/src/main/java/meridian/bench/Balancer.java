@@ -61,8 +61,21 @@ final class Balancer {
     return span == null ? any(turn) : leastBusy(span.getValue(), turn, pools);
   }
 
-  /** The service for traffic, which any region takes. */
+  /**
+   * The service for traffic, which any region takes. One that is silent is passed over, or its
+   * requests would use up all that a lane may have open.
+   */
   int serviceForTraffic(int turn, List<HttpPool> pools) {
+    for (int i = 0; i < serviceCount; i++) {
+      int service = inTurnForTraffic(turn + i, pools);
+      if (!pools.get(service).isSilent()) {
+        return service;
+      }
+    }
+    return inTurnForTraffic(turn, pools);
+  }
+
+  private int inTurnForTraffic(int turn, List<HttpPool> pools) {
     return regions.isEmpty()
         ? any(turn)
         : leastBusy(regions.get(Math.floorMod(turn, regions.size())), turn / regions.size(), pools);

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -172,6 +173,26 @@ class HttpPoolTest {
       assertThat(List.of(replies.take(), replies.take(), replies.take()))
           .containsExactly(200, NoReply.NEVER_SENT.status(), 200);
     }
+  }
+
+  @Test
+  void trafficPassesOverAServiceOnlyWhileItIsSilent() throws Exception {
+    var seconds = new AtomicInteger();
+    var service = new ServiceClient(URI.create(server.url()), Optional.empty());
+    var slow = new HttpPool(loop, service, 1, 1, () -> TimeUnit.SECONDS.toNanos(seconds.get()));
+    Balancer balancer = Balancer.inTurn(List.of(service, service));
+    Callable<Integer> choice = () -> balancer.serviceForTraffic(0, List.of(slow, pool));
+    var replied = new Semaphore(0);
+    loop.execute(() -> slow.get("/held", (_, _) -> replied.release()));
+    arrived.acquire();
+    assertThat(loop.submit(choice).get()).isZero();
+
+    seconds.set(2);
+    assertThat(loop.submit(choice).get()).isOne();
+
+    held.complete(Response.json(0));
+    replied.acquire();
+    assertThat(loop.submit(choice).get()).isZero();
   }
 
   private String get(String target) {
