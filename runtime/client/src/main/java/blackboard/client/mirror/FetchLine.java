@@ -130,6 +130,10 @@ public final class FetchLine {
         Reason.BUSY, "a tuple is not cached, and too many others are being fetched; retry soon");
   }
 
+  private void noteCrowding() {
+    crowdedUntilMillis = now() + 4 * TICK_MILLIS;
+  }
+
   private long now() {
     return Math.floorDiv(network.nanos(), 1_000_000);
   }
@@ -140,6 +144,7 @@ public final class FetchLine {
       int part = Math.max(LEAST_PART, (int) window / PARTS_OF_WINDOW);
       waiters.removeFirst().sendPart(Math.min(part, (int) window - openKeys));
     }
+    if (waiters.size() > FEW_WAITERS) noteCrowding();
     if (!waiters.isEmpty() && !ticking) {
       ticking = true;
       network.schedule(TICK_MILLIS, this::tick);
@@ -175,7 +180,7 @@ public final class FetchLine {
     int ahead = 0;
     for (Waiter<?> waiter : List.copyOf(waiters)) {
       long waited = now - waiter.cameMillis;
-      if (waited > TICK_MILLIS) crowdedUntilMillis = now + 4 * TICK_MILLIS;
+      if (waited > TICK_MILLIS) noteCrowding();
       if (waited > waiter.timeoutMillis) {
         waiter.refuse(
             new Refused(
