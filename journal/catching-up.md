@@ -13,7 +13,7 @@ Without it every key counted as changed. The refill outlasted the pins of its ow
 | Show the next view at once, and treat all as misses | Fresh at once, but every lookup then waits for the same fill, one round trip at a time. |
 | Only lengthen the leader's pin before a gap | Exact for a pause. After a cut the leader has sent more than the mirror got, and a new leader has no such pin. |
 | One pin in 64 versions, at one replica (an outside trial) | 3 s and 9 MB in the script. At three runs a second the anchor is 20 s old, and each row that has changed since comes whole: nearly all weights at two billion edges. A lead that moves leaves its pin behind for minutes, and there leads moved 2,000 times in ten. |
-| **An anchor every few seconds at all replicas, and the leader's pin as well** | Chosen. The script took 5 MB, and was fresh within 2 s. |
+| **An anchor every few seconds at all replicas, and the leader's pin as well** | Chosen. The script took 5 MB, and ended 6 s after the pause, of which its eight probes take 4. |
 
 ## How it works
 

@@ -32,10 +32,24 @@ Every miss of a foreign row passes a `FetchLine`. Its window of keys grows by ha
 | `USUAL` | Rows of regions that are up | 50 ms | After 2 s, behind 40 others |
 | `SPARE` | Rows of regions that are down or late | 20 ms | After 0.5 s, behind 40 others |
 
+The window never falls below what the link is known to carry within the allowance, from 1 to 16 keys. A fixed floor of four let large rows delay a thin link, and was too low on a busy machine, where replies are late whatever is asked. While `CATCHING_UP` has use for the link, the others send nothing.
+
 Readers of older views go first, so a lookup that has begun finishes, and new ones are refused at their first miss. While the link has room nothing waits, so nothing is refused.
 The third link stays, and is harmless now: a late region's rows come through `SPARE`.
 
 No view waits for a foreign row. The trial dropped one whose change had not been pushed. But a region's upper cells change in every run, and arrive outdated if a fetch takes longer than a run, so they would have come whole for every view. An outdated row now stays, and the next miss asks for a patch.
+
+## Measured
+
+All on five busy cores, so only the differences count.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| The script: four regions, one paused for 20 s | Three of four still behind 30 s later | The others answered every fresh lookup, at worst 1.1 s behind. All were fresh within 4 s. |
+| A map of 1.5 million edges with positions, three regions, 8 Mbit/s | Collapsed before the pause. The paused one was fresh 73 s after it. | The others stayed within 0.5 s. The paused one was fresh after 1.5 to 10 s, in three runs. About a tenth of our probes between the other regions got 429. |
+| Three nodes, two services a region, one region paused for 40 s, 6 Mbit/s | Not run | None of 1,948 probes of the other regions failed, and 252 checked answers were exact. Both were fresh after 7 s, with their links full. |
+
+On a map, foreign rows are fetched without any fault. The guess was that lengths of paths are the cause, and should come back with the errands. Counted by caller, they are a seventh. Snapping a start that lies in another region is most of the rest, so no errand was changed. A path's places are now fetched together.
 
 ## Verdicts
 
@@ -54,4 +68,4 @@ Sharing the lost region's cells out among the other services would fetch each on
 | Fail after 3 s of lag | An overload would remove every service. |
 | Regional services compare runs with their twins | Chosen. They announce them ten times a second anyway, also in an outage. The one that is furthest ahead never fails. |
 | Services of the whole map write heartbeats | An idle space would never rest. |
-| **One that lags leaves a call, and one that keeps up removes it** | Chosen, from level 8. It counts only an answer that came since it fell behind, so two cannot both fail. One that cannot reach the cluster, or may not write, stays ready. |
+| **One that lags leaves a call, and one that keeps up removes it** | Chosen, from level 8. It counts only an answer that came since it fell behind, so two cannot both fail. One that cannot reach the cluster, or may not write, stays ready. It learns no sooner than its link answers: at a tenth of the link that it needed, it was still ready after 16 s, where a regional service failed after 3. |

@@ -92,7 +92,8 @@ public final class FetchLine {
   private volatile long crowdedUntilMillis;
 
   /** It sends nothing while {@code mustYield} holds. */
-  public FetchLine(Network network, Manners manners, RoundTrip roundTrip, BooleanSupplier mustYield) {
+  public FetchLine(
+      Network network, Manners manners, RoundTrip roundTrip, BooleanSupplier mustYield) {
     this.mustYield = mustYield;
     this.network = network;
     this.manners = manners;
@@ -103,7 +104,9 @@ public final class FetchLine {
     crowdedUntilMillis = now();
   }
 
-  /** Hands the keys in parts to {@code send}, which gives the bytes that came, or to {@code fail}. */
+  /**
+   * Hands the keys in parts to {@code send}, which gives the bytes that came, or to {@code fail}.
+   */
   public <K> void add(
       long version,
       List<K> keys,

@@ -55,9 +55,12 @@ public final class Patching {
       unmade.addFirst(sent);
       if (last == null) last = part;
     }
-    return base == null || (last != null && !base.takesPatches())
-        ? null
-        : new Patching(base, unmade, last);
+    if (base == null) return null;
+    boolean fits =
+        last == null
+            || base.takesPatches()
+            || unmade.getFirst().stream().noneMatch(Reply.Row::patch);
+    return fits ? new Patching(base, unmade, last) : null;
   }
 
   /** The rows after some parts of strides, or null if they must be fetched. */
