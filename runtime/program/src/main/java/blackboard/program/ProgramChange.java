@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +86,7 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
 
   /** The present program's rule of that name on the same fields. Its function may differ. */
   public Optional<RuleDef> presentDeadline(RuleDef rule) {
-    return Stream.ofNullable(present)
+    return Optional.ofNullable(present).stream()
         .flatMap(it -> it.rules().stream())
         .filter(old -> old.name().equals(rule.name()) && old.epochMillis() != null)
         .filter(old -> old.trigger().id() == rule.trigger().id())
