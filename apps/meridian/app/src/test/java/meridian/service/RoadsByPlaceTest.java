@@ -129,6 +129,20 @@ class RoadsByPlaceTest {
   }
 
   @Test
+  void theNextCommandForgetsTheRoadsThatADeadOneHasLost() {
+    finalizeUpgrade();
+    var bare = new Ladder(0, Collections.nCopies(Ladder.RUNGS, Users.NOBODY));
+    new ProfileList(rig.node.client(), space, _ -> {}).beginRound(List.of(space));
+    rig.load(ProfileFile.named("truck"), bare.text().write(folder), _ -> {});
+
+    load(Ladder.RELEASED, "--replace", "--profile=truck");
+
+    model.row(2, "reset", false);
+    model.row(3, "reset", false);
+    check("once its roads are back");
+  }
+
+  @Test
   void aLateReviewSparesWhatWasConfirmedSince() {
     finalizeUpgrade();
     Space car = rig.space();
