@@ -1,5 +1,6 @@
 package meridian.service;
 
+import static meridian.service.TransitClient.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,37 @@ class RulesUpgradeTest {
       }
       assertThat(programs(rig)).isNotEqualTo(released);
       assertThat(trucksRows(rig)).hasSize(4);
+    }
+  }
+
+  @Test
+  void aMessageUnderTheEarlierRulesStaysInForceAndItsRepeatChangesNothing() throws Exception {
+    try (FeedRig rig = FamilyFixture.restored(folder)) {
+      loadTimetable(rig, FeedRig.SPACE);
+      var client = new TransitClient(rig.serve(_ -> {}).url());
+      String journey = "/v1/journeys?from_stop=A&to_stop=B&depart_at=2026-06-01T05:00:00Z";
+      JsonNode first = ok(client.post("", TimetableFaultsTest.late(1), "Idempotency-Key", "k"));
+      ok(client.post("", TimetableFaultsTest.late(2)));
+      assertThat(ok(client.get(journey)).toString()).contains("T08:02");
+
+      rig.node.finalizeUpgrade();
+      while (!TransitSpace.hasCurrentRules(specs(rig).getLast())) Thread.sleep(50);
+
+      assertThat(ok(client.post("", TimetableFaultsTest.late(1), "Idempotency-Key", "k")))
+          .isEqualTo(first);
+      assertThat(ok(client.get(journey)).toString()).contains("T08:02");
+      ok(client.post("", TimetableFaultsTest.late(3), "Idempotency-Key", "l"));
+      assertThat(ok(client.get(journey)).toString()).contains("T08:03");
+    }
+  }
+
+  /** Expected to fail: only a loader, or a service with the role admin, passes protection on. */
+  @Test
+  void knownIssueAProfileCanBeDroppedIfOnlyTheCarIsProtectedAfterItsLoad() throws Exception {
+    try (FeedRig rig = FamilyFixture.restored(folder)) {
+      rig.node.client().protect(FeedRig.SPACE, true);
+      rig.node.client().drop(FeedRig.SPACE + "-truck");
+      assertThat(rig.node.client().find(FeedRig.SPACE + "-truck")).isEmpty();
     }
   }
 

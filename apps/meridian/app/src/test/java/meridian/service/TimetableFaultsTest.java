@@ -285,7 +285,7 @@ class TimetableFaultsTest {
         .forEach(CompletableFuture::join);
   }
 
-  private static byte[] late(int minutes) {
+  static byte[] late(int minutes) {
     FeedMessage.Builder message = TransitTest.message(true);
     addDelay(message, "only", "bus", minutes);
     return message.build().toByteArray();
