@@ -24,6 +24,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [No record outlives the program that made it](records-made-from-text.md)
 - [Timers at an instant](timers-at-an-instant.md)
 - [Rows that expire](rows-that-expire.md)
+- [An expiry's turn](an-expirys-turn.md)
+- [A pause only delays](a-pause-only-delays.md)
 - [A deploy without a hold](a-deploy-without-a-hold.md)
 - [Secondary indexes](secondary-indexes.md)
 - [Nested records gain fields](nested-records-grow.md)
@@ -145,6 +147,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Nodes that all start alike](creating-a-cluster.md)
 - [What to measure for alerts](alerts.md)
 - [Level 6, and the end of 0.4.0's processes](opening-level-6.md)
+- [The floor at level 7](the-floor-at-7.md)
 - [Asking for a name](asking-for-a-name.md)
 
 ## Clients
@@ -153,6 +156,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Takes and leases that lose nothing](takes-that-lose-nothing.md)
 - [Handing a taken tuple over, or putting it back as it was](handing-over.md)
 - [Tuples in doubt](tuples-in-doubt.md)
+- [Late returns](late-returns.md)
 - [Untangling the client and `program`](untangling-the-client.md)
 - [Repeats and stale requests](repeats-and-stale-requests.md)
 - [A key without its home](a-key-without-its-home.md)
@@ -160,9 +164,13 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A restore that is whole or absent](restoring-whole.md)
 - [Continuous backup from the differences between versions](continuous-backup.md)
 - [A standby is a restore that keeps reading](warm-standby.md)
-- [Repartitioning: a seal, a last version and an heir](repartitioning.md), which is left out of 0.7.0
+- [A standby with an identity](a-standby-with-an-identity.md)
+- [Dating states](dating-states.md)
+- [Pruning a target](pruning-a-target.md)
+- [Repartitioning: a seal, a last version and an heir](repartitioning.md), which was left out of 0.7.0, and whose code is gone
 - [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
 - [Pushing changes to mirrors](pushing-changes.md)
+- [A mirror that is behind must not do more work](catching-up.md)
 - [Why a command takes a third of a second](starting-a-command.md)
 - [Calls that arrive late](calls-that-arrive-late.md)
 - [Storing a keyed write's plan](storing-a-writes-plan.md)
@@ -222,6 +230,10 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Turning round](turning-round.md)
 - [Timetables: reports as rows, and a search in the service](timetables.md)
 - [Profiles: a space for each, and one feed for those that drive](profiles.md)
+- [Traffic belongs to roads](traffic-belongs-to-roads.md)
+- [A family of spaces](a-family-of-spaces.md)
+- [A lost region must cost only its own lookups](lost-region.md)
+- [One account for a service](one-account-for-a-service.md)
 
 ## Meridian's speed
 
@@ -274,6 +286,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The last check of 0.6.0](last-check-of-0.6.md)
 - [The last check of 0.7.0](last-check-of-0.7.md)
 - [Trying 0.7.0 from outside](trying-0.7-from-outside.md)
+- [The testers of 0.8.0](testers-of-0.8.md)
 - [Rehearsing the last check](rehearsing-the-last-check.md)
 - [Scripts that gave no verdict](retired-scripts.md)
 - [A check from outside](outside-check.md)
@@ -296,6 +309,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 ## Bugs
 
 - [One file for each bug](bugs): who found it, how it showed, its cause, its fix and its test
+- [Bounds](bounds): what no fix can end, and [a second reading](bounds/a-second-reading.md) of six
 - [Open bugs and untried leads](open-bugs.md)
 - [The fixes of 0.4.0, one line each](fixes-of-0.4.0.md)
 

@@ -120,3 +120,42 @@ A slow later tier holds no write back, which is a [known issue](../docs/known-is
 - `Writer.requireUnusedKey` also notes a key without its request's fingerprint. It runs only for a retired map that has lost rows, so a service that still has those rows might then answer 400.
 - `carry-over` compares graphs by their counts and a digest of places. It undoes nothing, so an edge that is reset in the old space between two attempts keeps its weight in the new one.
 - `Progress` has gained a component, so a record pattern that was written for 0.6.0 no longer compiles.
+
+## Outside testers of 0.7.0
+
+What they measured is in the [known issues](../docs/known-issues.md), or mended. These come from reading, and are untried.
+
+- **Expiry and practice.** One step of an expiry may add more events than a watch's batch allows. `cluster autoscale` may add machines for the CPU that rows which cannot move keep using.
+- **Clocks.** `AgreedClock` may keep a dead node's last reading, so that one more fast clock outvotes the rest.
+- **Admission.** One HTTP caller's write without triggers may wait behind another's at the gate. A read with a timeout under 250 ms may get no goal. A pin waits for one replica only, which may be why cursors expired in cuts and drains.
+- **Backups.** `S3Target.list` needs sorted keys, which Amazon's directory buckets are thought to lack. A restore of an old instant may race with the follower that deletes it. About 31 promotions in a row pass for a loss. Merged tuples' timers may be late after a promotion.
+- **Constants.** Since 0.7.0, `ByteBuffer.wrap(BYTES).hasArray()` is false over a constant, and two `values()` of a constant map are not equal (measured).
+- **Meridian.** Squares that are multipolygons are not walked. `motorcar=no` with `hour_on` binds the truck but not the car. A `NEW` trip with an unknown route is accepted (measured), and so is a `DUPLICATED` one without its properties. Regions can be very uneven: four had caches of 10 to 104 MiB (measured).
+
+## The testers of 0.8.0
+
+[What held](testers-of-0.8.md) is apart. These come from reading, and are untried.
+
+**The core**
+
+- A partition that is lost before a hold's seal should leave the same endless hold as one that is lost after it. Partitions below a lost relay should also miss the end of a drain.
+- A widened round that waits at its own partition is never called off (`Rounds.callOffOverdue`). Local tasks that meet a held key may all stop behind one.
+- Going from five replicas to three drops the last ones whatever their zones (`Planner.repair`), and a move within a zone has two of four voters there for a moment. Status says nothing of replicas that share a zone.
+- The autoscaler judges memory by the sum of all nodes, so one large node can hide full small ones.
+- Not tried: more than eight nodes, torn writes on a real device, the autoscaler under faults, and outages through the Java client.
+
+**Clients and connectors**
+
+- A `kafka out` that starts before its topic exists gives `GROUP.progress` the brokers' default count of replicas, which may be one.
+- `LogProbe.lacksSome` called a gap harmless if a new leader answered `Unconfirmed`.
+- After a restore in the same cluster, the completion of an old lease gets 400 and not `EXPIRED`, which should end `worker.py`.
+- Not tried: short disks, Blackboard's own TLS and tokens, brokers' quotas, `meridian traffic`, tiers, cut links, and the order of asynchronous writes under admission.
+
+**The operator's tools**
+
+- With a follower on the car's space, an idle truck's space gets a `FeedCopy` and a saved state every second (measured).
+- While the car's space is absent or being restored, `/ready` is 200 and journeys walk in straight lines.
+- A standby settles whether it keeps tokens at its start, and not at its promotion.
+- `replicas_short` compares with the present voters, so no alert fires for a cluster that a removal has left with one or two nodes.
+- `blackboard credentials` overwrites an `https.p12` of another authority without a word.
+- Not tried: a power cut of a target, S3, the autoscaler, and a roll at a high rate.

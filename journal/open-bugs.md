@@ -3,6 +3,30 @@
 The [known issues](../docs/known-issues.md) say what a user sees. This has what it takes to mend some of them; many others have a file in [bugs](bugs). All were found by models that had not
 written the code, or by a fix's author in what it left. [The caveats](caveats.md) and [the stalls around faults](stalls-around-faults.md) have their own lists.
 
+## Found in 0.7.0, and still open
+
+Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes come from reading, and the ideas are untried.
+
+| Scripts | Cause, and an idea |
+|---|---|
+| The `truck-…`, `bike-…` and `walker-…` ones, `crossing-cuts-street-for-bikes`, `impassable-name-or-ref-ignored`, `path-behind-private-road-has-no-journeys` | Seven lookups each read tags in their own way, and `Conditions` takes every conditional tag for a timed one. One resolver should parse `key[:mode][:lanes][:direction][:conditional]` for a profile. `TurningPlaces` treats everybody as a car, and `Tile.isBarred` keeps journeys off private paths. |
+| `cancelled-extra-cancels-planned-trip`, `second-extra-run-erases-first`, `loop-report-lands-on-first-pass`, `new-trip-loses-scheduled-stops`, `live-pickup-rule-ignored`, `no-data-makes-late-bus-jump` | `Placer` guesses a report's run, and `Forecast` thins its calls out. Name the run by timetable, trip, day and start. Take its calls from the plan or the message, and lay times and doors over them. |
+| `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
+| The `forbidden-transfer-…` ones, `staying-seated-needs-open-doors`, `new-platform-ends-staying-seated` | A `Link` blurs walks, rules and staying seated. A rule should bind only a change between two rides, and staying seated should join run to run. |
+| `open-quote-drops-rest-of-file`, `quotes-in-a-name-refuse-feed`, `repeated-line-refuses-feed`, `stop-headsign-ignored` | `FeedFiles` lets a value run to the file's end, and has no one policy on flaws. Read by lines, drop identical ones, and take stray quotes as text if the count of values fits. `stop_headsign` is not read. |
+| `refused-write-fails-other-writes`, `refused-output-completes-other-leases`, `refused-write-stops-kafka-in`, `held-write-fails-other-writes` | Callers who share a request in `Writes.Lane` share its fate. Judge `refuseWrites` where the constructor is judged, halve a refused request, and move turns at a held key to a side lane. Never split after a timeout. `Appender` also skips the `WriteGate`, so a Kafka backlog shuts writers out. |
+| `admitted-write-saved-in-part`, `saved-write-repeat-is-busy`, `write-outlasts-timeout` | `Admission.grant` gives room that `refuses` will not honour. `AsyncSpace.write` passes the gate before it looks its key up, and `Space.whenThereIsRoom` gives each try the whole timeout. |
+| `one-waiting-task-stops-others` | A leader has one round under way for each set of partitions, and `Rounds` calls off only widened ones. So a lone round that queues behind a held key occupies its set for the whole outage. |
+| `sealed-hold-outlasts-lost-partition` | A sealed hold never lapses (`Revisions`), and ends only by entering the next revision, which needs every partition's report (`Switching`). |
+| `drain-stays-below-lost-relay` | Phases go down `ReportTree`, which is fixed, with 32 children. Nobody goes round a silent parent, and a paused leader does not ask. |
+| `parts-pass-the-time-limit` | `Budget.help` adds a helper's time only when it ends, and `Parts.run` does not compare the sum with the limit. |
+| `keyed-take-consumes-refused-tuple` | `RecordChecks` reads only the constructors of a sealed interface's cases, and misses their methods. An enum's constant with a body is missed alike. |
+| `deploy-refuses-own-cursor` | `ResolvedMatch.fingerprint` hashes the filter's key, which is there only while the key is a plain accessor. |
+| `rollback-ends-http-workers` | `TakeVerbs` answers `Unfit` whenever a search found nothing else, and `worker.py` exits on any error. |
+| `copied-table-parks-task` | Once three constant arrays share a length, each store to an array of their type makes two hash lookups in `ObjectSet.containsArray`. |
+| `renewal-keeps-ending-authority` | `Authority.issue` never looks at the authority's end, and `KeyFolder.warnings` has one advice for all. |
+| `mirror-shows-hidden-table` | Not traced. |
+
 ## By their scripts
 
 | Script | Cause, and an idea |

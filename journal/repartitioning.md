@@ -1,6 +1,6 @@
 # Repartitioning: a seal, a last version and an heir
 
-**This is left out of 0.7.0.** It is on the branch `repartition`, as are the tests and tools that are named here. It works end to end, but [its checks were not finished](#state) in time.
+**This is left out of 0.7.0.** It was on a branch `repartition`, which was never merged or kept, so **its code is gone,** with the tests and tools that are named here. It worked end to end, but [its checks were not finished](#state) in time.
 
 ## The problem
 

@@ -213,3 +213,25 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 | `HttpPoolTest` | As strict on statuses. It no longer expects a failure to have an empty body, since that now gives the reason. |
 | `LeadsTest`, `ArchitectTest`, `OpenRecordsTest`, `SimNode`, `HostCluster` | They follow new signatures, add cases, or drop a form that has gone. The old expectations stand. |
 - The audit's new workload for profiles allows a release 120 s for each of its three maps, where a lone map has 120 s. That was set before its first run among the other workloads. No older limit changed.
+
+## Changed for 0.8.0
+
+**No second reader has read these yet.** Each is as its author describes it. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
+
+| Test | What changed |
+|---|---|
+| `AccessTest.aRevocationNamesASilentService…` | Its services take leases, since those without one were 0.6.0's. |
+| `StandbyAudit`, and the audit's verdict `standby` | Stricter: paused rules are no excuse, and a standby that had a state must not end by itself. The audit's change has not been run. |
+| `ContinuousBackupTest`, `DamagedIndexTest` | Helpers and the standby's cases moved to other classes, unchanged. |
+| `LevelGatesTest` | `HeldSpace` may compare levels, as `Restore` does. |
+| `HandoversTest.heldTuplesGoBackOnceAfterSuchACut`, `aTakeThatEndsAsUnknownGivesBackWhatItTook` | They expected a late return in its old place, and now the exact order of a new write. |
+| `LateReturnsAcrossDeploysTest.aMergedOneMergesThere` | The tuple now stays listed first, and then merges. |
+| `TuplesInDoubtTest.aWatchSeesAReturnedRow…` | It writes its event one run later. It still fails without the code that it guards. |
+| `JoinedRowsTest.aConfirmedWriteThatARuleHasMadeUnsoundIsParked` | It retried over a client's later write, which was a bug. A rule now makes that change. |
+| `RowExpiryTest.aRowThatCannotMoveStaysAndIsNamed` | Status no longer has the error, so it compares the whole line, the statistics and `explain`. |
+| `RowExpiryTest.aDeployAsksBeforeItRemovesStoredRows`, `FullSpaceTest`, two known issues' scripts | The simulator's deploys now consent to expiring rows, so the first passes the default itself. The others add an expiry on purpose, and consent. |
+| The simulator's checkers | The removal of a row that has a time, in a table that some revision lets expire, needs no taker. |
+| `RandomProgram` | A record gained a field, and one seed in 13 has a further space, so seeds tell other stories. |
+| `ProfilesTest.aRoadThatNoProfileHasLoses…` | A node moves 420 m and not 1,049 m, which now makes another road, as it always did for the car. |
+| `ProfilesTest.aRowWaitsUntil…`, `SharedFeedTest.race` | A release now moves side roads itself, so the first kills its loader at the switch, and the second races there. |
+| `FeedsFixtureTest.aCarTurnsRoundAtAClosureOnAMapOfAnyRelease` | The mark `LacksTurnarounds` now stays for the map of 0.5.0, and status must name it. |

@@ -58,7 +58,7 @@ These faults have yet to be dealt to 0.7.0: `reboot_all`, `cut_one_way`, `restor
 
 ## Repartitioning
 
-It was tried on its branch, and [left out of the release](repartitioning.md). Java and HTTP clients kept their own records through 57 switches, in spaces that ran freely, in runs and in tiers.
+It was tried on its branch, whose code is gone, and [left out of the release](repartitioning.md). Java and HTTP clients kept their own records through 57 switches, in spaces that ran freely, in runs and in tiers.
 At a drawn step the command was killed or paused, a client was paused, a node or all nodes were killed, or a rival began. Nothing was lost, doubled, stale or out of order.
 That covers keyed repeats, takes, leases, retries, watches, timers, expiry, an index, merges, mirrors and a continuous backup. Named tokens, full nodes, large tuples, deploys and rollbacks held in trials of their own.
 

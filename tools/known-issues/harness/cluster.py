@@ -20,11 +20,12 @@ class Harness(Exception):
 class Cluster:
     command_heap = "400m"
 
-    def __init__(self, folder, nodes=3, heap="400m", extra=()):
+    def __init__(self, folder, nodes=3, heap="400m", extra=(), cores=2):
         self.bin = os.path.join(os.path.abspath(folder), "blackboard")
         self.port = int(os.environ.get("PORT", 28100))
         self.work = tempfile.mkdtemp()
         self.n, self.heap, self.extra, self.procs = nodes, heap, list(extra), {}
+        self.cores = cores
         self.seeds = ",".join("127.0.0.1:%d" % (self.port + 2 * i) for i in range(nodes))
 
     def __enter__(self):
@@ -67,7 +68,7 @@ class Cluster:
                 "--http",
                 "127.0.0.1:%d" % (p + 1),
                 "--cores",
-                "2",
+                str(self.cores),
                 "--id",
                 str(i + 1),
             ]
