@@ -43,6 +43,11 @@ public final class TransitMirror implements AutoCloseable {
 
   private static final long EXPIRY_BYTES = 25 << 10;
 
+  /** Reports are many small records, which take up to so many times what a mirror counts. */
+  private static final long MIRROR_UNDERCOUNT = 4;
+
+  private static final long MOST_NEWS_AT_ONCE = 4096;
+
   /** Most pages take a megabyte, but the loader of 0.7.0 did not count their text. */
   private static final long ROOM_PER_PAGE_BYTES = 64 << 20;
 
@@ -65,6 +70,7 @@ public final class TransitMirror implements AutoCloseable {
   /** No entity of the news that the builder lacks has a lower order. */
   private long nextOrder;
 
+  private long bytesPerEntity = ENTITY_BYTES;
   private volatile LiveBuilder builder;
 
   /** The last run that was given out, unless it has been withdrawn. */
@@ -151,15 +157,15 @@ public final class TransitMirror implements AutoCloseable {
    * been decoded, so it is fetched in as small parts as the worst case needs.
    */
   private boolean catchUp(MirrorView view, Tally tally) {
-    while (nextNews < tally.news()) {
-      long left = tally.news() - nextNews;
-      long entityBytes = (tally.entities() - nextOrder) * ENTITY_BYTES;
+    bytesPerEntity = ENTITY_BYTES;
+    // The first parts are short, in case they show that entities are larger still.
+    for (long most = 1; nextNews < tally.news(); most = Math.min(8 * most, MOST_NEWS_AT_ONCE)) {
+      long entityBytes = (tally.entities() - nextOrder) * bytesPerEntity;
       // Requests may take the other half meanwhile.
       long room = heap.freeBytes() / 2;
-      long count =
-          Math.min(
-              left, Math.max(room / MESSAGE_BYTES, Math.max(0, room - entityBytes) / EXPIRY_BYTES));
-      if (count <= 0) return false;
+      long fitting = Math.clamp((room - entityBytes) / EXPIRY_BYTES, 0, most);
+      long count = Math.min(tally.news() - nextNews, Math.max(room / MESSAGE_BYTES, fitting));
+      if (count == 0) return false;
       charge(Math.min(MESSAGE_BYTES, entityBytes));
       if (!applyNews(view, LongStream.range(nextNews, nextNews + count).toArray())) return false;
       charge(0);
@@ -168,6 +174,8 @@ public final class TransitMirror implements AutoCloseable {
   }
 
   private boolean applyNews(MirrorView view, long[] keys) {
+    long firstOrder = nextOrder;
+    long otherBytes = mirror.sizeBytes();
     view.prefetch(News.class, keys);
     try {
       for (long key : keys) {
@@ -179,6 +187,10 @@ public final class TransitMirror implements AutoCloseable {
           nextOrder = it.firstOrder() + it.entities().size();
         }
         weighReports();
+      }
+      if (nextOrder > firstOrder) {
+        long eachBytes = (mirror.sizeBytes() - otherBytes) / (nextOrder - firstOrder);
+        bytesPerEntity = Math.max(bytesPerEntity, MIRROR_UNDERCOUNT * eachBytes);
       }
       return true;
     } finally {
