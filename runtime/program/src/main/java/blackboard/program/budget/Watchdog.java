@@ -57,7 +57,7 @@ public final class Watchdog {
 
   static Budget newBudget() {
     if (BUDGETS.incrementAndGet() % 256 == 0) {
-      THREADS.removeIf(watched -> !watched.thread.isAlive());
+      THREADS.removeIf(watched -> !watched.thread().isAlive());
     }
     var watched = new Watched();
     THREADS.add(watched);
@@ -108,7 +108,7 @@ public final class Watchdog {
   static List<Thread> threadsThatIgnore(long nanos) {
     return THREADS.stream()
         .filter(watched -> watched.budget.hasIgnoredFor(nanos))
-        .map(watched -> watched.thread)
+        .map(watched -> watched.thread())
         .toList();
   }
 
@@ -199,7 +199,7 @@ public final class Watchdog {
   private static void startChecksOfStopped() {
     for (Watched watched : THREADS) {
       if (watched.budget.isStopped()) {
-        startChecks(watched.thread);
+        startChecks(watched.thread());
       }
     }
   }

@@ -2,6 +2,8 @@ package blackboard.program.budget;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import java.util.Objects;
 
 /**
  * One thread that runs programs' code, and what its piece has used. Its clocks are read only once
@@ -12,7 +14,12 @@ final class Watched {
   private static final long UNKNOWN = -1;
   private static final long LONGEST_SAMPLE_NANOS = 500_000_000;
 
-  final Thread thread = Thread.currentThread();
+  /** Stands for any thread that has ended and been collected. */
+  private static final Thread GONE = new Thread(null, null, "gone", 0, false);
+
+  /** A virtual thread that has ended still holds its task, and so perhaps a large write. */
+  private final WeakReference<Thread> thread = new WeakReference<>(Thread.currentThread());
+
   final Budget budget = new Budget();
   long piece;
 
@@ -40,6 +47,10 @@ final class Watched {
 
   private long lastAllocated = UNKNOWN;
 
+  Thread thread() {
+    return Objects.requireNonNullElse(thread.get(), GONE);
+  }
+
   static long allocatedBy(Thread thread) {
     return Clocks.THREAD.getThreadAllocatedBytes(thread.threadId());
   }
@@ -49,7 +60,7 @@ final class Watched {
   }
 
   private long allocated() {
-    return allocatedBy(thread) + budget.helpersBytes.get();
+    return allocatedBy(thread()) + budget.helpersBytes.get();
   }
 
   /** Returns whether the thread is still in the piece that it was in last time. */
@@ -66,7 +77,7 @@ final class Watched {
       return false;
     }
     long cpu =
-        (thread.isVirtual() ? sampledNanos() : cpuNanosOf(thread)) + budget.helpersNanos.get();
+        (thread().isVirtual() ? sampledNanos() : cpuNanosOf(thread())) + budget.helpersNanos.get();
     long allocated = allocated();
     lastAllocated = allocated;
     if (!timed) {
@@ -83,7 +94,7 @@ final class Watched {
    */
   private long sampledNanos() {
     long now = System.nanoTime();
-    if (timed && thread.getState() == Thread.State.RUNNABLE) {
+    if (timed && thread().getState() == Thread.State.RUNNABLE) {
       runnableNanos += Math.min(now - lastSampleNanos, LONGEST_SAMPLE_NANOS);
     }
     lastSampleNanos = now;
