@@ -33,6 +33,16 @@ Only the choices were built. The other options were judged on paper.
 | 14,303 rules between trips | 19.1 | 19.6 |
 | Stations of 300 platforms | 46.0 | 49.8 |
 
+## Pushing the limits
+
+A script sent the largest messages that the manual allows to two services with 512 MB, beside the longest walks, transit isochrones and a replacement. It found three more faults in the first version.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| Messages of 2.5 MB, sent one after another, ended the service that took them. | [Ended threads kept their writes](bugs/ended-threads-hold-their-writes.md). No account would have shown it. | The watchdog holds threads weakly. |
+| One message of 7 MB was accepted, and then both services refused every fresh request until it expired. | Five delays on a trip of 400 calls become 4 KB of times, so it weighed 400 MB. A service asked only whether it was full already. | It weighs each report as it checks it, and counts the messages that have yet to show. |
+| Found by reading: a backlog about very long trips could pass the worst case for news. | That took an entity to have 128 calls. | The first fetches are short, and larger entities lower the later ones. |
+
 ## What is left
 
-The worst case for news takes an entity to have 128 calls or fewer. A backlog of many large messages, all of far longer trips, could pass it.
+A service knows only of its own messages that have yet to show. Several services that each take a huge one at once, or a larger timetable under many reports, can still overfill them. They then refuse fresh requests and messages until reports have expired.

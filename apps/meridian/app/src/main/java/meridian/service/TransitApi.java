@@ -30,6 +30,7 @@ import meridian.transit.gtfs.RealtimeMessage;
 import meridian.transit.gtfs.RealtimeMessage.Rejection;
 import meridian.transit.network.Live;
 import meridian.transit.network.Part;
+import meridian.transit.store.ReportsRoom;
 import meridian.transit.store.TransitHealth;
 import meridian.transit.store.TransitSpace;
 import meridian.transit.street.Tiles;
@@ -50,7 +51,7 @@ final class TransitApi implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** A message that has been checked against one run. */
-  private record Checked(List<Message.Entity> entities, List<Rejection> rejected) {}
+  private record Checked(List<Message.Entity> entities, List<Rejection> rejected, long bytes) {}
 
   private final SpaceLink roads;
   private final TransitLink link;
@@ -210,12 +211,15 @@ final class TransitApi implements AutoCloseable {
             roads.clock.epochMillis(),
             ttl,
             checked.entities());
-    if (!served.source().hasRoomFor(tuple)) {
+    Optional<ReportsRoom.Claim> claim = served.source().claimRoom(tuple, checked.bytes());
+    if (claim.isEmpty()) {
       return writer.refuse(
           RefusalFields.noRoom(
-              "the timetables and their reports fill their share of this service's heap; give it more, or use a shorter ttl"));
+              "the timetables and their reports would overfill their share of this service's heap; give it more, or use a shorter ttl"));
     }
-    return writer.save(tuple, checked.rejected(), served.live().run);
+    return CompletableFuture.completedFuture(served.live().run)
+        .thenCompose(run -> writer.save(tuple, checked.rejected(), run))
+        .whenComplete((reply, _) -> claim.get().endsAt(reply == null ? 0 : reply.run()));
   }
 
   /** The line grants at most half of the room, and others must know of the rest too. */
@@ -236,11 +240,12 @@ final class TransitApi implements AutoCloseable {
   private static Checked check(RealtimeMessage message, Live live, List<Part> parts) {
     List<Message.Entity> entities = new ArrayList<>();
     List<Rejection> rejected = new ArrayList<>(message.unreadable());
+    var bytes = new LongAdder();
     Map<String, Integer> uses = new HashMap<>();
     for (RealtimeMessage.Update update : message.updates()) {
       Optional<TripReport> report;
       try {
-        report = update.report().map(it -> live.pin(it, parts));
+        report = update.report().map(it -> live.pin(it, parts, bytes::add));
       } catch (BadInputException e) {
         rejected.add(new Rejection(update.entity(), e.reason()));
         continue;
@@ -249,7 +254,7 @@ final class TransitApi implements AutoCloseable {
       int use = message.isFull() ? uses.merge(update.entity(), 1, Integer::sum) : 1;
       entities.add(new Message.Entity(TransitSpace.hash(use + " " + update.entity()), report));
     }
-    return new Checked(entities, rejected);
+    return new Checked(entities, rejected, bytes.sum());
   }
 
   private Response receipt(MessageWriter.Reply reply) {

@@ -88,10 +88,15 @@ class TimetablesRoomTest {
   }
 
   @Test
-  void aFullServiceTakesMessagesThatAddNoReports() {
-    assertThat(post(delays(false, 0, 10_000))).isEqualTo(200);
-    assertThat(post(delays(false, 10_000, 1))).isEqualTo(413);
-    assertThat(post(delays(true, 0, 10_001))).isEqualTo(413);
+  void aFullServiceTakesMessagesThatNeedNoMoreRoom() {
+    assertThat(post(delays(false, 0, 30_000))).isEqualTo(413);
+    int count = 0;
+    for (int step = 4096; step > 0; step /= 4) {
+      while (post(delays(false, count, step)) == 200) count += step;
+    }
+    assertThat(count).isBetween(5000, 10_000);
+    assertThat(post(delays(true, 0, count + 1))).isEqualTo(413);
+    assertThat(post(delays(true, 0, count))).isEqualTo(200);
 
     assertThat(post(delays(false, 0, 100))).isEqualTo(200);
     FeedMessage.Builder deletion = TransitTest.message(false);
@@ -99,6 +104,17 @@ class TimetablesRoomTest {
     assertThat(post(deletion)).isEqualTo(200);
     assertThat(post(delays(true, 0, 100))).isEqualTo(200);
     assertThat(post(delays(false, 10_000, 1))).isEqualTo(200);
+  }
+
+  @Test
+  void messagesThatHaveYetToShowCountToo() {
+    int accepted = 0;
+    for (int feed = 0; feed < 10; feed++) {
+      byte[] message = delays(true, 0, 3000).build().toByteArray();
+      if (small.post("feed=" + feed, message).statusCode() == 200) accepted++;
+    }
+    assertThat(accepted).isBetween(1, 2);
+    ok(small.get(FRESH));
   }
 
   @Test

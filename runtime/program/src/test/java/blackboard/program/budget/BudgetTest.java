@@ -7,6 +7,7 @@ import blackboard.program.Lines;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.program.Sources;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -32,6 +33,21 @@ class BudgetTest {
       """;
 
   @TempDir Path folder;
+
+  @Test
+  void aVirtualThreadThatHasEndedHoldsNothing() throws InterruptedException {
+    WeakReference<?> input = usedOnAVirtualThread(new Object());
+    for (int tries = 0; tries < 100 && !input.refersTo(null); tries++) {
+      System.gc();
+      Thread.sleep(10);
+    }
+    assertThat(input.refersTo(null)).isTrue();
+  }
+
+  private static WeakReference<?> usedOnAVirtualThread(Object input) throws InterruptedException {
+    Thread.startVirtualThread(() -> assertThat(Budget.current()).isNotSameAs(input)).join();
+    return new WeakReference<>(input);
+  }
 
   @ParameterizedTest
   @ValueSource(

@@ -3,6 +3,7 @@ package meridian.transit.network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
 import meridian.rules.transit.TripReport;
 
@@ -52,9 +53,10 @@ public final class Live {
    * Ties a new report to the one timetable that it fits, so that no later load can change that.
    *
    * @param parts those in which to look
+   * @param weigh is told the heap that it will take
    * @throws BadInputException if it would have no effect
    */
-  public TripReport pin(TripReport report, List<Part> parts) {
+  public TripReport pin(TripReport report, List<Part> parts, LongConsumer weigh) {
     List<Part> fitting = new ArrayList<>();
     for (Part part : parts) {
       var placer = new Placer(network, part, report, 0);
@@ -67,6 +69,7 @@ public final class Live {
     Part part = fitting.isEmpty() ? parts.getFirst() : fitting.getFirst();
     Placement placed = new Placer(network, part, report, 0).place();
     if (isIdle(placed)) throw Placer.unknown("trip", report.trip());
+    weigh.accept(LiveBuilder.bytesOf(placed));
     return report.pinned(part.lineage);
   }
 

@@ -1,7 +1,6 @@
 package meridian.transit.network;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -27,8 +26,8 @@ public final class LiveBuilder {
   private static final int REPORT_BYTES = 200;
   private static final int DETOUR_BYTES = 1000;
 
-  /** Edits hold the reports that have gone, so no more than this wait for the next run. */
-  private static final int MOST_EDITS = 20_000;
+  /** Edits hold the reports that have gone, so no more of those wait for the next run. */
+  private static final long MOST_EDIT_BYTES = 4 << 20;
 
   private record Edit(List<Placement> gone, List<Placement> come) {}
 
@@ -48,7 +47,8 @@ public final class LiveBuilder {
   private Schedule[] schedules;
   private Live.Detours detours = new Live.Detours(List.of(), new Visits(List.of(), 0), Set.of());
   private boolean hasUnusualChanged;
-  private int editCount;
+  private long editBytes;
+  private long goneBytes;
   private int count;
   private long bytes;
 
@@ -64,6 +64,11 @@ public final class LiveBuilder {
   /** Roughly the heap that the reports take. */
   public long bytes() {
     return bytes;
+  }
+
+  /** The same for those that have gone since the last run, which may still hold them. */
+  public long goneBytes() {
+    return goneBytes;
   }
 
   public synchronized void put(int feed, long entity, long order, TripReport says) {
@@ -99,20 +104,17 @@ public final class LiveBuilder {
         }
       }
     }
-    if (editCount > MOST_EDITS) settle();
+    if (editBytes > MOST_EDIT_BYTES) settle();
   }
 
-  /** Whether a feed would have more reports after a message than it has. Any thread may ask. */
-  public synchronized boolean wouldGrow(int feed, boolean isFull, List<Message.Entity> entities) {
+  /** The heap that a message would free. Any thread may ask. */
+  public synchronized long replacedBytes(int feed, boolean isFull, List<Message.Entity> entities) {
     LongObjectHashMap<Placement> known = held.getOrDefault(feed, new LongObjectHashMap<>());
-    long growth = isFull ? -known.size() : 0;
-    var seen = new LongHashSet();
-    for (Message.Entity entity : entities.reversed()) {
-      if (!seen.add(entity.id())) continue;
-      if (entity.report().isPresent()) growth++;
-      if (!isFull && known.containsKey(entity.id())) growth--;
-    }
-    return growth > 0;
+    long[] ids =
+        isFull
+            ? known.keys().toArray()
+            : entities.stream().mapToLong(Message.Entity::id).distinct().toArray();
+    return Arrays.stream(ids).filter(known::containsKey).map(id -> bytesOf(known.get(id))).sum();
   }
 
   private LongObjectHashMap<Placement> entitiesOf(int feed) {
@@ -123,7 +125,7 @@ public final class LiveBuilder {
     note(old, false);
   }
 
-  private static long bytesOf(Placement placement) {
+  static long bytesOf(Placement placement) {
     Run run = placement.run();
     long own =
         REPORT_BYTES
@@ -149,8 +151,12 @@ public final class LiveBuilder {
   private void note(@Nullable Placement placement, boolean comes) {
     if (placement == null) return;
     count += comes ? 1 : -1;
-    editCount++;
-    bytes += comes ? bytesOf(placement) : -bytesOf(placement);
+    long own = bytesOf(placement);
+    bytes += comes ? own : -own;
+    if (!comes) {
+      editBytes += own;
+      goneBytes += own;
+    }
     if (placement.subject() instanceof Placement.Planned(int course, int _, int _)) {
       if (!edits.containsKey(course))
         edits.put(course, new Edit(new ArrayList<>(), new ArrayList<>()));
@@ -164,6 +170,7 @@ public final class LiveBuilder {
     settle();
     if (hasUnusualChanged) detours = detours();
     hasUnusualChanged = false;
+    goneBytes = 0;
     return new Live(network, run, count, schedules, detours);
   }
 
@@ -174,7 +181,7 @@ public final class LiveBuilder {
     }
     hasUnusualChanged = hasUnusualChanged || unusual.stream().anyMatch(this::mayHaveNewRival);
     edits.release();
-    editCount = 0;
+    editBytes = 0;
   }
 
   private boolean mayHaveNewRival(Placement placement) {

@@ -47,6 +47,7 @@ public final class TransitMirror implements AutoCloseable {
   private static final long MIRROR_UNDERCOUNT = 4;
 
   private static final long MOST_NEWS_AT_ONCE = 4096;
+  private static final int ENTITIES_AT_ONCE = 1024;
 
   /** Most pages take a megabyte, but the loader of 0.7.0 did not count their text. */
   private static final long ROOM_PER_PAGE_BYTES = 64 << 20;
@@ -57,6 +58,7 @@ public final class TransitMirror implements AutoCloseable {
   public final Space space;
   public final Mirror mirror;
   private final HeapBudget heap;
+  private final ReportsRoom room;
   private final Runnable withdraw;
   private Map<Edition, Weighed> timetables = Map.of();
   private List<Edition> served = List.of();
@@ -92,6 +94,7 @@ public final class TransitMirror implements AutoCloseable {
   public TransitMirror(Blackboard cluster, SpaceInfo spec, HeapBudget heap, Runnable withdraw) {
     this.heap = heap;
     this.withdraw = withdraw;
+    room = new ReportsRoom(heap);
     builder = new LiveBuilder(new Network(Map.of(), heap.spares));
     space = TransitSpace.open(cluster, spec);
     // Nothing stays in it but the shelf, the tally and the feeds, so it needs no limit.
@@ -138,6 +141,7 @@ public final class TransitMirror implements AutoCloseable {
     if (given != null && given.network != live.network) given.network.retire();
     given = live;
     givenReportBytes = reportBytes;
+    room.note(live.run, timetableBytes, reportBytes);
     formerTimetableBytes = 0;
     formerReportBytes = 0;
     return live;
@@ -162,9 +166,9 @@ public final class TransitMirror implements AutoCloseable {
     for (long most = 1; nextNews < tally.news(); most = Math.min(8 * most, MOST_NEWS_AT_ONCE)) {
       long entityBytes = (tally.entities() - nextOrder) * bytesPerEntity;
       // Requests may take the other half meanwhile.
-      long room = heap.freeBytes() / 2;
-      long fitting = Math.clamp((room - entityBytes) / EXPIRY_BYTES, 0, most);
-      long count = Math.min(tally.news() - nextNews, Math.max(room / MESSAGE_BYTES, fitting));
+      long free = heap.freeBytes() / 2;
+      long fitting = Math.clamp((free - entityBytes) / EXPIRY_BYTES, 0, most);
+      long count = Math.min(tally.news() - nextNews, Math.max(free / MESSAGE_BYTES, fitting));
       if (count == 0) return false;
       charge(Math.min(MESSAGE_BYTES, entityBytes));
       if (!applyNews(view, LongStream.range(nextNews, nextNews + count).toArray())) return false;
@@ -181,12 +185,8 @@ public final class TransitMirror implements AutoCloseable {
       for (long key : keys) {
         News news = view.get(News.class, key);
         if (news == null) return false;
-        builder.apply(news.event());
+        apply(news.event());
         nextNews++;
-        if (news.event() instanceof News.Posted it) {
-          nextOrder = it.firstOrder() + it.entities().size();
-        }
-        weighReports();
       }
       if (nextOrder > firstOrder) {
         long eachBytes = (mirror.sizeBytes() - otherBytes) / (nextOrder - firstOrder);
@@ -195,6 +195,22 @@ public final class TransitMirror implements AutoCloseable {
       return true;
     } finally {
       view.evict(News.class, keys);
+    }
+  }
+
+  /** A short report on a long trip takes much room, so a message is weighed as it is applied. */
+  private void apply(News.Event event) {
+    if (event
+        instanceof News.Posted(int feed, boolean isFull, long order, List<Message.Entity> all)) {
+      for (int first = 0; first == 0 || first < all.size(); first += ENTITIES_AT_ONCE) {
+        var some = all.subList(first, Math.min(all.size(), first + ENTITIES_AT_ONCE));
+        builder.apply(new News.Posted(feed, isFull && first == 0, order + first, some));
+        weighReports();
+      }
+      nextOrder = order + all.size();
+    } else {
+      builder.apply(event);
+      weighReports();
     }
   }
 
@@ -223,6 +239,7 @@ public final class TransitMirror implements AutoCloseable {
   /** Reports also come through services that have more room than this one. */
   private void weighReports() {
     reportBytes = builder.bytes();
+    formerReportBytes = Math.clamp(builder.goneBytes(), formerReportBytes, givenReportBytes);
     long mostBytes = heap.timetablesPeakBytes();
     if (sizeBytes() > mostBytes) {
       tooManyReportBytes = sizeBytes();
@@ -251,20 +268,22 @@ public final class TransitMirror implements AutoCloseable {
     heap.chargeTimetables(sizeBytes(), heldBytes() - sizeBytes() + passingBytes);
   }
 
-  /** One that adds no reports always has room. Any thread may ask, and may wait for the cluster. */
-  public boolean hasRoomFor(Message message) {
-    // When reports are read again, the old ones stand beside them.
-    if (sizeBytes() <= heap.assuredTimetableBytes()
-        || sizeBytes() + reportBytes <= heap.timetablesRoomBytes()) {
-      return true;
-    }
+  /**
+   * Empty if a message whose reports take so much has no room. Any thread may ask, and may wait for
+   * the cluster.
+   */
+  public Optional<ReportsRoom.Claim> claimRoom(Message message, long bytes) {
+    return room.claim(bytes, () -> replacedBytes(message));
+  }
+
+  private long replacedBytes(Message message) {
     Feed feed =
         mirror
             .latest()
             .compute(it -> Optional.ofNullable(it.get(Feed.class, Tally.KEY, message.feed())))
             .join()
             .orElse(null);
-    return !builder.wouldGrow(
+    return builder.replacedBytes(
         feed == null ? Entry.NONE : feed.number(), message.isFull(), message.entities());
   }
 
