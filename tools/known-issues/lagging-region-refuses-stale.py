@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# One regional service is paused for a few runs, and the cluster then stops. Its stale=ok lookups
+# One regional service is paused for over ten seconds, and every node then stops. Its stale=ok lookups
 # must go on. CONTROL=1 leaves the pause out.
 
 import subprocess
@@ -53,7 +53,7 @@ def test(folder):
             c.must("GET", url, node=1)
         if not CONTROL:
             c.signal(1, "SIGSTOP")
-        for n in range(15):
+        for n in range(60):
             c.must("POST", "/v1/origins", f"o,{ends[2]},{n + 1}\n", node=2)
             time.sleep(0.2)
         time.sleep(1)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Patch;
+import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,6 +148,25 @@ class KeyRowsTest {
   }
 
   record Uncapped(int level, byte[] bytes) {}
+
+  @Test
+  void aRowThatTakesNoPatchesNeedsNoFetchIfItIsPushedWhole() {
+    Codec<Object> codec = Codec.ofType(Capped.class);
+    byte[] high = Codec.of(Uncapped.class).encode(new Uncapped(50, new byte[1000]));
+    byte[] low = Codec.of(Uncapped.class).encode(new Uncapped(3, new byte[1000]));
+    var held = new KeyRows<>(KEY, codec, 0, List.of(new Reply.Row(0, false, high)), null);
+
+    assertThat(Patching.along(pushOf(true, Patch.between(high, low)), KEY, held, codec)).isNull();
+    assertThat(Patching.along(pushOf(false, low), KEY, held, codec))
+        .singleElement()
+        .extracting("level")
+        .isEqualTo(3);
+  }
+
+  private static List<Stride.Part> pushOf(boolean isPatch, byte[] bytes) {
+    var change = new Push.Change(KEY, List.of(new Reply.Row(0, isPatch, bytes)));
+    return List.of(new Stride(new Push(0, 1, 0, List.of(List.of(change))), 0).table(0));
+  }
 
   @Test
   void aRowThatItsRecordDoesNotGiveBackIsPatchedFromItsOwnBytes() {
