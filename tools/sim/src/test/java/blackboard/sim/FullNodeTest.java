@@ -201,15 +201,31 @@ class FullNodeTest {
     assertServesBeside(small, script);
   }
 
+  /** Some of its replicas are weighed just after others were given their entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9, 10, 13, 17, 31})
+  void aSmallNodeCountsEntriesThatItsMachinesHaveYetToApply(int moment) {
+    Script script = Script.withLog(100, STORE, HEAP_BYTES, 512 << 10);
+    SimNode small = shrink(script);
+    script.runFor(moment * 37 * MILLIS);
+    write(script, 0, BOXES);
+    for (int node = 1; node <= 3; node++) script.cluster.node(node).cutPower();
+    for (int node = 1; node <= 3; node++) script.cluster.node(node).start();
+    assertServesBeside(small, script);
+  }
+
   /** Expected to fail: a leader that has just restarted cannot yet say that the state would fit. */
   @Test
   void knownIssueASmallNodeRefusesARestartedLeadersEntriesThatWouldFit() {
-    missAndMeetARestartedLeader(5);
-    assertThatThrownBy(() -> missAndMeetARestartedLeader(40))
-        .hasMessageContainingAll("Refused", "is not available", "leader");
+    Script few = missAndMeetARestartedLeader(5);
+    assertThat(few.await(few.space.count(Match.of(Box.class)))).isEqualTo(5);
+    Script many = missAndMeetARestartedLeader(40);
+    assertThatThrownBy(() -> many.await(many.space.count(Match.of(Box.class))))
+        .hasMessageContainingAll("Refused", "is not available");
+    assertThat(many.cluster.leader(many.partition(0))).isEmpty();
   }
 
-  private static void missAndMeetARestartedLeader(int boxes) {
+  private static Script missAndMeetARestartedLeader(int boxes) {
     Script script = Script.withLog(1, STORE, HEAP_BYTES, 64 << 20);
     SimNode small = shrink(script);
     small.kill();
@@ -220,7 +236,7 @@ class FullNodeTest {
     script.cluster.node(1).start();
     small.start();
     script.runFor(30 * SECONDS);
-    assertThat(script.await(script.space.count(Match.of(Box.class)))).isEqualTo(boxes);
+    return script;
   }
 
   private static void assertServesBeside(SimNode small, Script script) {

@@ -47,6 +47,8 @@ final class Feed {
   private @Nullable Runnable whenLoaded;
   private boolean isInLine;
   private long index;
+  private long settlingIndex;
+  private long settledIndex;
   private long restoredIndex;
   private long portionBytes;
   private int portionsInMailbox;
@@ -75,6 +77,21 @@ final class Feed {
   /** The machine's committed state will be as of this entry, once it has emptied its mailbox. */
   long index() {
     return index;
+  }
+
+  /** The machine's size is known to include the entries up to this one. */
+  long settledIndex() {
+    return settledIndex;
+  }
+
+  /** A machine takes entries a moment after it is given them, and may put them off for longer. */
+  void settleOncePast(long wantedIndex) {
+    if (settlingIndex < wantedIndex && index >= wantedIndex) {
+      long given = index;
+      settlingIndex = given;
+      actor.tell(machine::settle);
+      actor.then(() -> settledIndex = Math.max(settledIndex, given));
+    }
   }
 
   /** The entry of the last checkpoint that the machine started from, or 0. */
@@ -126,6 +143,7 @@ final class Feed {
   /** A leading machine already has the effect of its own entries. */
   void skipTo(long commitIndex) {
     index = commitIndex;
+    settledIndex = commitIndex;
   }
 
   void advanceTo(long commitIndex) {

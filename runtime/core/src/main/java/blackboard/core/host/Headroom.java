@@ -69,6 +69,10 @@ final class Headroom {
     isUndecided = false;
   }
 
+  long comingIndex() {
+    return comingIndex;
+  }
+
   /** What it will hold once it has applied more than this index. */
   long comingBytes(long appliedIndex) {
     return appliedIndex < comingIndex ? comingBytes : 0;

@@ -176,7 +176,7 @@ final class Replica implements Environment {
     countedBytes =
         Math.max(
             Math.max(storedBytes() + unapplied.bytes(), loadingBytes()),
-            headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
+            headroom.comingBytes(feed.isRestoring() ? 0 : feed.settledIndex()));
     return countedBytes;
   }
 
@@ -679,6 +679,7 @@ final class Replica implements Environment {
 
   private void follow() {
     feed.advanceTo(raft.commitIndex());
+    feed.settleOncePast(headroom.comingIndex());
     if (raft.isEstablished() && feed.index() == raft.commitIndex()) {
       tenure = new Tenure(shared, this, raft.term());
       unweighed.reset();
