@@ -40,3 +40,5 @@ I had taken a missing space for a removed profile, as 0.7.0 did. [A tester's res
 `RoadsByPlaceTest` starts from spaces that 0.7.0 backed up, and holds both profiles to a model that is keyed by place. It releases on the old rules, finalizes, renumbers, releases the truck alone, puts incidents just before each switch, adds edges, abandons rounds, and carries over twice.
 
 Five bugs were then planted, one at a time. Its first seed caught a row that misses an added edge, a late incident without blocks, and a `carry-over` without side roads. It missed a copy by ids alone and a round that nobody finishes, so those have cases of their own.
+
+Seed 10 found a fault in the first fix. A late incident on a truck that was renumbered before the car got no blocks, because the car's old map had both its ids, though elsewhere.

@@ -143,6 +143,23 @@ class RoadsByPlaceTest {
   }
 
   @Test
+  void aLateIncidentReachesACarThatFollowsTheTruckToANewNumbering() {
+    finalizeUpgrade();
+    var open = new Ladder(1, Collections.nCopies(Ladder.RUNGS, Users.ALL));
+    load(open, "--replace", "--profile=truck");
+    model.truck = open;
+    Consumer<String> hook =
+        step -> {
+          if (step.equals("switching")) put("late", 2);
+        };
+    new Loader(rig.node.client(), space, Deployment.DEFAULT, hook)
+        .load(open.text().read(folder), List.of(), true);
+    model.switchCar(open);
+    assertThat(listed("car")).hasSize(1);
+    check("after both releases");
+  }
+
+  @Test
   void aLateReviewSparesWhatWasConfirmedSince() {
     finalizeUpgrade();
     Space car = rig.space();

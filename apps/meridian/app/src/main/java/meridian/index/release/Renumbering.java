@@ -203,9 +203,13 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
     return spots;
   }
 
-  /** Whether the next map has a vertex of an incident's that the old one lacks. */
+  /**
+   * Whether the next map has a vertex of an incident's that the old one lacks, or has elsewhere.
+   */
   boolean gainsVertexOf(Incident incident) {
-    return !spots(incident, old).keySet().containsAll(spots(incident, next).keySet());
+    Map<Long, Spot> before = spots(incident, old);
+    return spots(incident, next).values().stream()
+        .anyMatch(it -> !before.containsKey(it.id()) || areApart(before.get(it.id()), it));
   }
 
   private Map<Long, Spot> spots(Incident incident, Catalog map) {
