@@ -46,3 +46,15 @@ A script sent the largest messages that the manual allows to two services with 5
 ## What is left
 
 A service knows only of its own messages that have yet to show. Several services that each take a huge one at once, or a larger timetable under many reports, can still overfill them. They then refuse fresh requests and messages until reports have expired.
+A cache that has fetched its packed rows again keeps their bytes too, and grows by up to a fifth. That is counted, and only costs evictions.
+
+## The cost
+
+0.7.0 and this build, alternately on one busy machine, in processor time. Each round had 20,000 routes between positions in Utrecht, and 100 journeys among 7,200 stops. All answers were equal.
+
+| The last five rounds | 0.7.0 | Now |
+|---|---|---|
+| A route, µs | 102, 71, 70, 68, 66 | 66, 164, 75, 62, 73 |
+| A journey, ms | 8.9, 9.6, 8.3, 10.2, 8.6 | 8.1, 8.3, 7.8, 7.0, 8.5 |
+
+The routes differ by less than the noise.

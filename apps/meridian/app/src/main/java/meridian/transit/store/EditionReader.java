@@ -166,7 +166,7 @@ final class EditionReader {
   private String shared(String name) {
     int slot = name.hashCode() & (SLOTS - 1);
     String known = names[slot];
-    if (name.equals(known)) return known;
+    if (known != null && known.equals(name)) return known;
     names[slot] = name;
     entryBytes += Sizes.of(name);
     return name;
