@@ -28,7 +28,8 @@ public final class HeapBudget {
   }
 
   private long residentsRoomBytes() {
-    return Math.clamp(heapBytes - WORKING_BYTES, heapBytes / 2, account.tuplesLimitBytes());
+    long most = Math.min(heapBytes / 3 * 2, account.tuplesLimitBytes());
+    return Math.clamp(heapBytes - WORKING_BYTES, heapBytes / 2, most);
   }
 
   private long spareRoomBytes() {
