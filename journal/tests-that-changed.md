@@ -235,3 +235,7 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 | `ProfilesTest.aRoadThatNoProfileHasLoses…` | A node moves 420 m and not 1,049 m, which now makes another road, as it always did for the car. |
 | `ProfilesTest.aRowWaitsUntil…`, `SharedFeedTest.race` | A release now moves side roads itself, so the first kills its loader at the switch, and the second races there. |
 | `FeedsFixtureTest.aCarTurnsRoundAtAClosureOnAMapOfAnyRelease` | The mark `LacksTurnarounds` now stays for the map of 0.5.0, and status must name it. |
+| `PushedChangesTest` | Its list of reads leaves out the pins of anchors, and releases of pins. |
+| `lagging-region-refuses-stale` | Its old case now races, so it pauses the service for 60 posts in place of 15. |
+| `SerialReplay`, `SendOrder.sentAgain` | After seed 476 failed: a late return takes the place of a new write in the order of gathering, as the product now has it. |
+| `Checkers.nothingIsLost` | After seed 1 failed: a row that may have expired no longer uses up the removal by key that accounts for another row. |

@@ -42,7 +42,7 @@ def start(log, *words, mb=600):
     return started[-1]
 
 
-def node(mb=800):
+def node(mb=800, options=()):
     return start(
         "node.log",
         "blackboard",
@@ -54,6 +54,7 @@ def node(mb=800):
         "--cores",
         2,
         "--create",
+        *options,
         mb=mb,
     )
 

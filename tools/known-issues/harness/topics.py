@@ -72,8 +72,8 @@ def listens(port: int) -> bool:
 class Kafka:
     """Starts a node and a broker."""
 
-    def __init__(self, more_settings: str = "") -> None:
-        pid = node().pid
+    def __init__(self, more_settings: str = "", node_options: tuple = ()) -> None:
+        pid = node(options=node_options).pid
         until("the node listens", lambda: listens(PORT))
         java = [os.readlink(f"/proc/{pid}/exe"), "-Xmx600m", "-XX:TieredStopAtLevel=1"]
         java += ["-XX:+UseSerialGC", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
