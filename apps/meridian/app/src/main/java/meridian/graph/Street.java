@@ -78,6 +78,11 @@ public record Street(
     return kind().compareTo(Kind.SECONDARY) <= 0;
   }
 
+  /** Whether it is on the map of a profile that drives. */
+  public boolean isDriven() {
+    return !is(CYCLED | WALKED);
+  }
+
   public Kind kind() {
     return KINDS[traits % LINK];
   }

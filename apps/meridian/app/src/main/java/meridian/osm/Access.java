@@ -22,7 +22,7 @@ enum Access {
   private static final Set<String> OPENING =
       Set.of("yes", "permissive", "designated", "official", "public");
   private static final Set<String> LIMITING =
-      Set.of("destination", "customers", "customer", "discouraged");
+      Set.of("destination", "customers", "customer", "discouraged", "local");
   private static final Set<String> RESERVING = Set.of("private", "delivery", "permit", "residents");
 
   /** A list admits whoever one of its values admits. An unknown value admits nobody. */
@@ -46,12 +46,12 @@ enum Access {
     for (String mode : profile.access()) {
       String directed = mode + ":" + direction;
       for (String key : List.of(directed, mode)) {
-        if (tags.containsKey(key) && !("no".equals(tags.get(key)) && Conditions.areTimed(tags))) {
+        if (tags.containsKey(key)) {
           return Optional.of(key);
         }
       }
       Optional<String> lanes = lanesKey(tags, mode, direction);
-      if (profile.drives() && lanes.isPresent() && decides(tags.getOrDefault(lanes.get(), ""))) {
+      if (profile.drives() && lanes.isPresent() && decides(tags, lanes.get())) {
         return lanes;
       }
     }
@@ -59,8 +59,12 @@ enum Access {
   }
 
   /** An empty entry leaves its lane to the next key, which matters unless another lane is open. */
-  private static boolean decides(String lanes) {
-    return of(lanes) == OPEN || !List.of(lanes.split("\\|", -1)).contains("");
+  private static boolean decides(Map<String, String> tags, String key) {
+    return of(tags.getOrDefault(key, "")) == OPEN || !lanes(tags, key).contains("");
+  }
+
+  static List<String> lanes(Map<String, String> tags, String key) {
+    return List.of(tags.getOrDefault(key, "").split("\\|", -1));
   }
 
   static Optional<String> lanesKey(Map<String, String> tags, String mode, String direction) {

@@ -17,6 +17,11 @@ final class Barriers {
     if (tags.isEmpty()) {
       return Verdict.OPEN;
     }
+    return ProfileTags.mildest(
+        tags, profile, (plain, best) -> judgePlain(plain, profile).and(best), it -> it);
+  }
+
+  private static Verdict judgePlain(Map<String, String> tags, Profile profile) {
     // A gate that is locked against vehicles often names those who can get round it.
     if ("yes".equals(tags.get("locked"))
         && (profile.drives() || !tags.containsKey(profile.ownKey()))) {
@@ -38,12 +43,28 @@ final class Barriers {
 
   private static Verdict judge(Map<String, String> tags, Profile profile, String direction) {
     String key = Access.decidingKey(tags, profile, direction).orElse("");
-    // Leave to pass does not raise a bar.
-    boolean isBar = "height_restrictor".equals(tags.get("barrier"));
+    if (isForThoseWhoCross(tags, profile, key)) {
+      return byKind(tags, profile).and(SizeLimits.judge(tags, profile, direction));
+    }
+    // Leave to pass does not raise a bar, and only leave that names the profile vouches for an arch.
+    String kind = tags.getOrDefault("barrier", "no");
+    boolean isBar = kind.equals("height_restrictor") || (OVERHEAD.contains(kind) && !profile.names(key, profile.ownKey()));
     return (key.isEmpty() ? Verdict.OPEN : Verdict.by(tags, profile, key))
         .and(key.isEmpty() || isBar ? byKind(tags, profile) : Verdict.OPEN)
         .and(Verdict.byOthersBans(tags, profile, key, direction))
         .and(SizeLimits.judge(tags, profile, direction));
+  }
+
+  /** Whether a node's access tags tell how the road may be crossed, and not who may go along it. */
+  private static boolean isForThoseWhoCross(Map<String, String> tags, Profile profile, String key) {
+    if (!tags.getOrDefault("barrier", "no").matches("no|kerb")) {
+      return false;
+    }
+    // Over rails, the path is the crossing itself. Whoever may not ride there can push.
+    return tags.getOrDefault("highway", "").matches("crossing|traffic_signals")
+        || (tags.getOrDefault("railway", "").matches("(tram_)?crossing")
+            && !profile.walks()
+            && !key.startsWith("access"));
   }
 
   private static Verdict byKind(Map<String, String> tags, Profile profile) {

@@ -33,7 +33,8 @@ final class Extract {
   private final Path file;
   private final Profile profile;
   private final Report report;
-  private final LongHashSet absentTargets = new LongHashSet();
+  private final LongHashSet targets = new LongHashSet();
+  private final LongHashSet targetsClosedToCars = new LongHashSet();
   private long nodesNamed;
 
   Extract(
@@ -52,7 +53,7 @@ final class Extract {
     roads = first.allRoads.sort();
     restrictions = first.allRestrictions.sort();
     restrictions.forEach((rule, _) -> {
-      if (rule.isOnly()) absentTargets.addAll(rule.to());
+      if (rule.isOnly()) targets.addAll(rule.to());
     });
     pace.mention("sorting the roads' nodes");
     Column named = columns.empty();
@@ -71,13 +72,13 @@ final class Extract {
             .formatted(file.getFileName(), kind, id));
   }
 
-  /** Whether the file has a way that an {@code only_*} restriction leads to. */
-  boolean hasTarget(long way) {
-    return !absentTargets.contains(way);
+  /** For a way that an {@code only_*} leads to: whether the file has it, and no car may use it. */
+  boolean isClosedToCars(long way) {
+    return targetsClosedToCars.contains(way);
   }
 
   private void noteIgnoredTags(String kind, Elements.Head head) {
-    note("conditional tags", kind, head, (key, _) -> Conditions.concern(profile, key));
+    note("conditional tags", kind, head, (key, value) -> ProfileTags.isIgnored(profile, key, value));
     note(
         "limits that cannot be read",
         kind,
@@ -178,6 +179,7 @@ final class Extract {
 
   private final class SecondPass implements Elements {
     private final Pace pace;
+    private final WayUses forCars = new WayUses(ProfileFile.car().profile());
     private long nodeCount;
 
     SecondPass(Pace pace) {
@@ -213,7 +215,9 @@ final class Extract {
 
     @Override
     public void way(Head head, long[] nodes) {
-      absentTargets.remove(head.id());
+      if (targets.contains(head.id()) && forCars.of(head.tags()).map(WayUse::isClosed).orElse(true)) {
+        targetsClosedToCars.add(head.id());
+      }
       if (!roads.reconcile(head, Arrays.hashCode(nodes))) {
         throw ambiguous("way", head.id());
       }

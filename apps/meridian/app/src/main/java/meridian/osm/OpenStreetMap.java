@@ -97,7 +97,7 @@ public final class OpenStreetMap {
     if (graph.order().idAt(graph.vertexCount() - 1) > RoadNodes.NEW_IDS) {
       notes.accept("Each node with a negative id -N is vertex %d + N".formatted(RoadNodes.NEW_IDS));
     }
-    BitSet guarded = GuardedJunctions.of(network, bans);
+    BitSet guarded = profile.drives() ? GuardedJunctions.of(network, bans) : new BitSet();
     StoredSplit split =
         Splitter.split(network, Turns.of(network, bans, guarded, columns), columns, pace);
     network.discard();

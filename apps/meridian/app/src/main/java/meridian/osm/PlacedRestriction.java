@@ -49,13 +49,16 @@ record PlacedRestriction(
     return new PlacedRestriction(id, rule, via, found);
   }
 
-  /** Such a rule is for others, or is older than the roadworks. No car could obey it. */
+  /**
+   * Such a rule is for others, or is older than the roadworks, since no car could obey it. One that
+   * only this profile cannot obey is sound, and still bans the other turns.
+   */
   private boolean leadsOnlyToClosedWays(Extract extract) {
     return rule.isOnly()
         && rule.to().length > 0
         && Arrays.stream(rule.to())
             .allMatch(
-                way -> extract.hasTarget(way) && lines.getOrDefault(way, List.of()).isEmpty());
+                way -> extract.isClosedToCars(way) && lines.getOrDefault(way, List.of()).isEmpty());
   }
 
   private int someVertex() {

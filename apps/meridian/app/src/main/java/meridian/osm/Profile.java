@@ -76,6 +76,12 @@ public record Profile(
     return rank >= 0 && rank <= Math.max(0, access.indexOf(mode));
   }
 
+  /** Whether a key, which may name a direction or lanes, is an access key that can bind it. */
+  boolean obeys(String key) {
+    String mode = key.split(":", 2)[0];
+    return access.contains(mode) || barredWith.contains(mode);
+  }
+
   /** What a report calls one of its kind. */
   String one() {
     return name.equals(CAR) ? "a car" : "the profile " + name;

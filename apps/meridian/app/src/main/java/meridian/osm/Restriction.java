@@ -16,7 +16,7 @@ record Restriction(String kind, long[] from, long[] viaNodes, long[] viaWays, lo
   /** Empty if the relation is for other vehicles, or only for some times. */
   static Optional<Restriction> of(
       Elements.Head head, List<Elements.Member> members, Profile profile, Report report) {
-    Map<String, String> tags = head.tags();
+    Map<String, String> tags = ProfileTags.of(head.tags(), profile);
     List<String> keys =
         Stream.concat(
                 Stream.concat(profile.modes().stream(), profile.barredWith().stream())
@@ -31,7 +31,7 @@ record Restriction(String kind, long[] from, long[] viaNodes, long[] viaWays, lo
             .map(mode -> mode.equals("car") ? "motorcar" : mode)
             .anyMatch(profile.modes()::contains);
     if (exempt
-        || Conditions.areTimed(tags)
+        || ProfileTags.areTimed(tags)
         || !(keys.contains(type) || type.equals("restriction"))
         || kind.equals("none")
         || kind.endsWith("_on_red")) {

@@ -21,6 +21,7 @@ final class SizeLimits {
           new Limit("maxwidth:physical", Profile.Size::width),
           new Limit("maxheight", Profile.Size::height),
           new Limit("maxheight:physical", Profile.Size::height),
+          new Limit("maxheight:legal", Profile.Size::height),
           new Limit("maxlength", Profile.Size::length),
           new Limit("maxweight", Profile.Size::weight),
           new Limit("maxweightrating", Profile.Size::weightRating),
@@ -32,6 +33,8 @@ final class SizeLimits {
           "(\\d+(?:\\.\\d+)?) ?(?:['′’]|ft|feet|foot)[ -]*"
               + "(?:(\\d+(?:\\.\\d+)?) ?(?:[\"″”]|''|in|inch|inches)?)?");
   private static final Pattern AMOUNT = Pattern.compile("(\\d+(?:[.,]\\d+)?) ?([a-z]*)");
+
+  private static final Pattern METRES_AND_CENTIMETRES = Pattern.compile("^(\\d)m(\\d\\d)$");
 
   /** In these small units, a comma before three digits sets off thousands. */
   private static final Pattern THOUSANDS = Pattern.compile("\\d{1,3}(?:,\\d{3})+ ?(?:kg|lbs?)");
@@ -128,8 +131,8 @@ final class SizeLimits {
   }
 
   /** In metres or tonnes; 0 if it is unreadable. */
-  private static double amount(String limit) {
-    String text = limit.strip().toLowerCase(Locale.ROOT);
+  static double amount(String limit) {
+    String text = METRES_AND_CENTIMETRES.matcher(limit.strip().toLowerCase(Locale.ROOT)).replaceFirst("$1.$2");
     Matcher feet = FEET.matcher(text);
     if (feet.matches()) {
       double inches = feet.group(2) == null ? 0 : Double.parseDouble(feet.group(2));

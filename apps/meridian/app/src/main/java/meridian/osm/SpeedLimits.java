@@ -83,16 +83,14 @@ final class SpeedLimits {
 
   private SpeedLimits() {}
 
-  /** The limit going forward or backward, or an advised speed if that is less. */
+  /** The least of its own limit, everybody's and an advised speed, going forward or backward. */
   static OptionalDouble of(Map<String, String> tags, Profile profile, String direction) {
     Stream<String> own =
         profile.modes().stream().filter(mode -> !mode.equals("vehicle")).map("maxspeed:"::concat);
-    OptionalDouble legal =
-        Stream.concat(own, KEYS.stream())
-            .flatMapToDouble(key -> read(tags, key, direction).stream())
-            .findFirst();
-    OptionalDouble advised = read(tags, "maxspeed:advisory", direction);
-    return advised.orElse(Double.MAX_VALUE) < legal.orElse(Double.MAX_VALUE) ? advised : legal;
+    return Stream.of(own, KEYS.stream(), Stream.of("maxspeed:advisory"))
+        .map(keys -> keys.flatMapToDouble(key -> read(tags, key, direction).stream()).findFirst())
+        .flatMapToDouble(OptionalDouble::stream)
+        .min();
   }
 
   /** Of several values the least counts. */

@@ -36,7 +36,7 @@ final class StreetTags {
             | (open ? 0 : Street.DESTINATION_ONLY)
             | (use.ferry() ? Street.FERRY : 0)
             | ("left".equals(tags.get("driving_side")) ? Street.KEEP_LEFT : 0)
-            | ("yes".equals(tags.get("toll")) ? Street.TOLL : 0)
+            | (isToll(tags, profile) ? Street.TOLL : 0)
             | switch (profile.travel()) {
               case DRIVING -> 0;
               case CYCLING -> Street.CYCLED;
@@ -49,6 +49,15 @@ final class StreetTags {
         destinations(tags, use),
         list(tags, "junction:ref", "; "),
         Street.traits(KINDS.getOrDefault(highway.replace("_link", ""), Street.Kind.OTHER), flags));
+  }
+
+  private static boolean isToll(Map<String, String> tags, Profile profile) {
+    for (String mode : profile.modes()) {
+      if (tags.containsKey("toll:" + mode)) {
+        return "yes".equals(tags.get("toll:" + mode));
+      }
+    }
+    return "yes".equals(tags.get("toll"));
   }
 
   static boolean namesSide(Map<String, String> tags) {

@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.Optional;
 import java.util.Map;
 import java.util.Set;
 import meridian.graph.Numbers;
@@ -41,11 +42,24 @@ record Verdict(Access access, String why, String tag) {
       String key = tags.containsKey(mode + ":" + direction) ? mode + ":" + direction : mode;
       boolean isExcepted =
           profile.names(decidingKey, profile.ownKey()) && !mode.startsWith(profile.ownKey());
-      if (tags.containsKey(key) && !isExcepted) {
-        verdict = verdict.and(by(tags, profile, key));
+      if (!isExcepted) {
+        verdict =
+            verdict
+                .and(tags.containsKey(key) ? by(tags, profile, key) : OPEN)
+                .and(byLanes(tags, profile, mode, direction).orElse(OPEN));
       }
     }
     return verdict;
+  }
+
+  /**
+   * By a mode's tag for the lanes, if there is one. It is closed if every lane is. An empty entry
+   * leaves its lane as the whole way is.
+   */
+  static Optional<Verdict> byLanes(
+      Map<String, String> tags, Profile profile, String mode, String direction) {
+    return Access.lanesKey(tags, mode, direction)
+        .map(key -> Access.lanes(tags, key).contains("") ? OPEN : by(tags, profile, key));
   }
 
   private static boolean isPublic(Access access) {
@@ -61,7 +75,7 @@ record Verdict(Access access, String why, String tag) {
     return access == Access.PRIVATE ? as(Access.CLOSED) : this;
   }
 
-  private Verdict as(Access other) {
+  Verdict as(Access other) {
     return new Verdict(other, why, tag);
   }
 

@@ -2,7 +2,7 @@ package meridian.osm;
 
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
-import java.util.Arrays;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,8 +78,17 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
 
   private static Direction direction(
       Map<String, String> tags, Profile profile, boolean ferry, String direction) {
+    return ProfileTags.mildest(
+        tags,
+        profile,
+        (plain, best) -> direction(plain, profile, ferry, direction, best),
+        Direction::verdict);
+  }
+
+  private static Direction direction(
+      Map<String, String> tags, Profile profile, boolean ferry, String direction, Verdict best) {
     String key = Access.decidingKey(tags, profile, direction).orElse("");
-    Verdict verdict = access(tags, profile, ferry, key);
+    Verdict verdict = access(tags, profile, ferry, key, best);
     if (verdict.isClosed()) {
       return new Direction(verdict, 0);
     }
@@ -146,8 +155,8 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
   }
 
   private static Verdict access(
-      Map<String, String> tags, Profile profile, boolean ferry, String key) {
-    Verdict tagged = key.isEmpty() ? Verdict.OPEN : Verdict.by(tags, profile, key);
+      Map<String, String> tags, Profile profile, boolean ferry, String key, Verdict best) {
+    Verdict tagged = key.isEmpty() ? best : Verdict.by(tags, profile, key).and(best);
     boolean namesVehicles = profile.names(key, "vehicle");
     boolean isUsual = profile.speeds().containsKey(classOf(tags));
     boolean forEmergencies = profile.drives() && "emergency_access".equals(tags.get("service"));
@@ -189,32 +198,28 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
         || profile.barredWith().stream().anyMatch(tags::containsKey);
   }
 
-  /** Closed if every lane is. An empty entry leaves its lane as the whole way is. */
+  
   private static Verdict lanes(
       Map<String, String> tags, Profile profile, String decidingKey, String direction) {
     Optional<String> byLane = Access.lanesKey(tags, "hov", direction);
     String hov = byLane.orElse("hov");
     if ((byLane.isPresent() || !profile.names(decidingKey, "motor_vehicle"))
-        && lanesOf(tags, hov).stream().allMatch("designated"::equals)) {
+        && Access.lanes(tags, hov).stream().allMatch("designated"::equals)) {
       return Verdict.closed("that are only for full cars", tags, hov);
     }
     for (String mode : profile.access()) {
-      Optional<String> key = Access.lanesKey(tags, mode, direction);
-      if (key.isPresent()) {
-        return lanesOf(tags, key.get()).contains("")
-            ? Verdict.OPEN
-            : Verdict.by(tags, profile, key.get());
+      Optional<Verdict> byLanes = Verdict.byLanes(tags, profile, mode, direction);
+      if (byLanes.isPresent()) {
+        return byLanes.get();
       }
-      if (tags.containsKey(mode)) {
+      if (tags.containsKey(mode) || tags.containsKey(mode + ":" + direction)) {
         break;
       }
     }
     return Verdict.OPEN;
   }
 
-  private static List<String> lanesOf(Map<String, String> tags, String key) {
-    return Arrays.asList(tags.getOrDefault(key, "").split("\\|", -1));
-  }
+  
 
   /** Only those who drive cannot follow the edge of a square. */
   private static Verdict condition(Map<String, String> tags, Profile profile) {
@@ -231,12 +236,13 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
   }
 
   private static boolean hasContraflow(Map<String, String> tags, Profile profile) {
-    String against = "-1".equals(tags.get("oneway")) ? ":forward" : ":backward";
+    boolean isReversed = "-1".equals(tags.get("oneway"));
+    String against = isReversed ? ":forward" : ":backward";
     return Access.of(tags.getOrDefault(profile.ownKey() + against, "no")) == Access.OPEN
         || CYCLEWAYS.stream()
             .anyMatch(side ->
                 tags.getOrDefault(side, "").startsWith("opposite")
-                    || tags.getOrDefault(side + ":oneway", "").matches("-1|no"));
+                    || tags.getOrDefault(side + ":oneway", "").matches(isReversed ? "yes|no" : "-1|no"));
   }
 
   private static Verdict oneWay(Map<String, String> tags, Profile profile, String direction) {
@@ -257,7 +263,12 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
 
   private static Verdict oneWay(
       Map<String, String> tags, Profile profile, String direction, String key) {
+    String conveying = tags.getOrDefault("conveying", "no");
+    if (conveying.matches("forward|backward") && !conveying.equals(direction)) {
+      return Verdict.closed("with no fixed direction to drive", tags, "conveying");
+    }
     if (key.equals("oneway")
+        && conveying.equals("no")
         && (profile.walks() || (!profile.drives() && hasContraflow(tags, profile)))) {
       return Verdict.OPEN;
     }

@@ -43,7 +43,7 @@ public final class RouteQuery implements Query {
   private final Geometry geometry;
   private final String overview;
   private final List<Annotation> annotations;
-  private final Onward onward;
+  private final String continueStraight;
 
   /** The stops at which legs begin or end. */
   private final int[] waypoints;
@@ -59,10 +59,7 @@ public final class RouteQuery implements Query {
                 .toUpperCase(Locale.ROOT));
     overview = options.choice("overview", "simplified", "full", "false", "by_legs");
     annotations = Annotation.parse(options.text("annotations").orElse("false"));
-    onward =
-        options.choice("continue_straight", "default", "true", "false").equals("false")
-            ? Onward.EITHER_WAY
-            : Onward.STRAIGHT;
+    continueStraight = options.choice("continue_straight", "default", "true", "false");
     String alternatives = options.text("alternatives").orElse("false");
     if (!alternatives.equals("true") && !alternatives.equals("false")) {
       var _ = Options.whole(alternatives, "alternatives");
@@ -150,7 +147,7 @@ public final class RouteQuery implements Query {
     List<Drive> drives;
     try {
       drives =
-          Itinerary.through(index, points, _ -> onward)
+          through(index, points)
               .or(() -> byThroughRoads(index, points))
               .orElseThrow(() -> noRoute(points));
     } catch (Itinerary.TooLongException e) {
@@ -182,7 +179,20 @@ public final class RouteQuery implements Query {
         moved.set(stop, asked.onThroughRoad(index).orElse(point));
       }
     }
-    return moved.equals(points) ? Optional.empty() : Itinerary.through(index, moved, _ -> onward);
+    return moved.equals(points) ? Optional.empty() : through(index, moved);
+  }
+
+  /** By default only those who drive go straight on at a stop. */
+  private Optional<List<Drive>> through(RoadIndex index, List<Snap> points) {
+    return Itinerary.through(
+        index,
+        points,
+        stop ->
+            (continueStraight.equals("default")
+                    ? index.streets().at(points.get(stop)).isDriven()
+                    : continueStraight.equals("true"))
+                ? Onward.STRAIGHT
+                : Onward.EITHER_WAY);
   }
 
   private List<Snap> points(RoadIndex index) {

@@ -81,6 +81,25 @@ class ProfileTagsTest {
           route=ferry,foot=yes > CC CC OO OO
           route=ferry,foot=yes,motorcar=yes > OO OO OO OO
           route=shuttle_train > OO OO CC CC
+          maxheight:legal=3.8 > OO CC OO OO
+          maxheight=3m80 > OO CC OO OO
+          hgv=local > OO LL OO OO
+          motorcar:lanes=no|no > CC CC OO OO
+          goods:lanes:forward=no > OO CO OO OO
+          motorcar=no,hour_on=07:00 > OO OO OO OO
+          'hgv:conditional=no @ (weight>7.5)' > OO CC OO OO
+          'access:conditional=destination @ length>12' > OO LL OO OO
+          'hgv:conditional=no @ (weight>7.5 AND 22:00-06:00)' > OO OO OO OO
+          maxweight=7.5,maxweight:conditional=none @ destination > OO LL OO OO
+          maxweight=7.5,maxweight:destination=none > OO LL OO OO
+          maxweight=7.5,maxweight:conditional=none @ destination,maxheight=3 > OO CC OO OO
+          motor_vehicle=no,hgv:conditional=yes @ delivery > CC PP OO OO
+          hgv:conditional=yes @ delivery > OO OO OO OO
+          highway=pedestrian,hgv:conditional=yes @ delivery > CC CC OO OO
+          highway=steps,conveying=backward > CC CC CO CO
+          highway=steps,conveying=yes,oneway=yes > CC CC OC OC
+          oneway=-1,cycleway:left:oneway=-1 > CO CO CO OO
+          oneway=-1,cycleway:left:oneway=yes > CO CO OO OO
           """)
   void ways(String tags, String wanted) {
     assertThat(
@@ -98,6 +117,7 @@ class ProfileTagsTest {
           """
           highway=motorway,maxspeed=130 > 111 90 0 0
           highway=primary,maxspeed=100,maxspeed:hgv=60 > 75 51 15 5
+          highway=primary,maxspeed=30,maxspeed:hgv=80 > 26 26 15 5
           highway=footway > 0 0 4 5
           highway=footway,bicycle=yes > 0 0 12 5
           highway=cycleway,bicycle=dismount > 0 0 4 5
@@ -125,6 +145,14 @@ class ProfileTagsTest {
           barrier=gate,maxwidth=2.3 > O C O O
           barrier=gate,locked=yes,foot=yes > C C C O
           maxheight=3.5 > O C O O
+          barrier=arch,access=yes > O C O O
+          barrier=arch,hgv=yes > O O O O
+          highway=crossing,bicycle=no,foot=no,motor_vehicle=no > O O O O
+          highway=crossing,barrier=gate,access=no > C C C C
+          highway=traffic_signals,bicycle=no > O O O O
+          railway=crossing,bicycle=no,foot=no > O O O C
+          railway=crossing,access=no > C C C C
+          barrier=gate,maxweight=7.5,maxweight:conditional=none @ delivery > O P O O
           """)
   void nodes(String tags, String wanted) {
     assertThat(forEach(profile -> letter(Barriers.judge(tags(tags), profile)))).isEqualTo(wanted);
@@ -139,12 +167,22 @@ class ProfileTagsTest {
           restriction=no_left_turn,except=bicycle;hgv > true false false false
           restriction=no_left_turn,except=motorcar > false true true false
           restriction:hgv=no_left_turn > false true false false
+          'restriction:conditional=no_left_turn @ (length>12)' > false true false false
           type=restriction:hgv,restriction=no_left_turn > false true false false
           """)
   void turnRestrictions(String tags, String wanted) {
     var head = new Elements.Head(1, 1, false, tags("type=restriction," + tags));
     assertThat(forEach(it -> Restriction.of(head, List.of(), it, new Report()).isPresent()))
         .isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ref=N237", "name=Low Lane", "operator=Dock"})
+  void anyTagCanBeImpassable(String tag) {
+    String file = "{\"name\":\"tanker\",\"like\":\"truck\",\"impassable\":[\"%s\"]}";
+    var uses = new WayUses(ProfileFile.parse(file.formatted(tag), "tanker.json").profile());
+    assertThat(uses.of(tags("highway=primary")).orElseThrow().isClosed()).isFalse();
+    assertThat(uses.of(tags("highway=primary," + tag)).orElseThrow().isClosed()).isTrue();
   }
 
   @Test

@@ -9,7 +9,7 @@ import meridian.index.street.StreetView;
 
 /**
  * Where a car that faces the wrong way may turn round, and how long that takes. Directions need
- * streets, so every map that is asked has them. It is for one thread.
+ * streets, so every map that is asked has them. Walkers and cyclists turn anywhere. It is for one thread.
  */
 public final class TurningPlaces {
   private static final int WITH_ROOM_MILLIS = 20_000;
@@ -29,7 +29,9 @@ public final class TurningPlaces {
   public OptionalInt millis(long previous, long node) {
     long copy = moves.firstHead(previous, node);
     Junction junction = streets.junctionAt(copy);
-    if (junction.isTurningCircle()) {
+    if (junction.armCount() > 0 && !junction.street(0).isDriven()) {
+      return OptionalInt.of(0);
+    } else if (junction.isTurningCircle()) {
       return OptionalInt.of(WITH_ROOM_MILLIS);
     } else if (!hasWayOn(junction, copy, previous, node)) {
       return OptionalInt.of(isQuiet(junction) ? WITH_ROOM_MILLIS : IN_TRAFFIC_MILLIS);
