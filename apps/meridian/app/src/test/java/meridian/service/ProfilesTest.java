@@ -98,6 +98,37 @@ class ProfilesTest {
   }
 
   @Test
+  void walkersAndCyclistsTurnRoundAtAStop() throws Exception {
+    Path map = start(town(""));
+    String stops = "/0,0;0.001,0;0,0";
+    for (String name : List.of("foot", "bike")) {
+      rig.load(ProfileFile.named(name), map, _ -> {});
+      JsonNode route = rig.ok("GET /route/v1/" + name + stops, "").at("/routes/0");
+      assertThat(route.path("distance").asDouble()).isBetween(220.0, 225.0);
+      JsonNode onward = rig.ok("GET /route/v1/" + name + stops + "?continue_straight=true", "");
+      assertThat(onward.at("/routes/0/distance").asDouble()).as("to the next node").isBetween(1110.0, 1115.0);
+    }
+  }
+
+  @Test
+  void anOnlyTurnThatATruckIsTooHeavyForStillBansTheOthers() throws Exception {
+    MapText junction =
+        new MapText()
+            .node(1, 0, 0, "")
+            .node(2, 0, 2, "")
+            .node(3, -2, 2, "")
+            .node(4, 9, 2, "")
+            .node(5, -4, 0, "")
+            .way(1, "highway=primary", 1, 2)
+            .way(2, "highway=primary", 2, 3)
+            .way(3, "highway=primary,maxweight=7.5", 2, 4)
+            .way(4, "highway=primary", 1, 5, 3)
+            .restriction("restriction=only_right_turn", "from:w1 via:n2 to:w3");
+    rig.load(TRUCK, start(junction), _ -> {});
+    assertThat(List.of(via("car"), via("truck"))).containsOnly(5L);
+  }
+
+  @Test
   void aCopyFromARunThatTheCarHasNotReachedIsReplaced() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
     var cluster = rig.node.client();

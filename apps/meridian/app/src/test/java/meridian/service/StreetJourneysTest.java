@@ -145,6 +145,26 @@ class StreetJourneysTest {
   }
 
   @Test
+  void aWalkLeavesAndEntersAnEnclosedPathByItsPrivateDrive() throws Exception {
+    MapText map =
+        GridTown.of(6, "")
+            .node(90_001, -1, 2, "")
+            .node(90_002, -2, 2, "")
+            .node(90_003, -2, 3, "")
+            .way(5000, "highway=service,access=private", GridTown.node(0, 2), 90_001)
+            .way(5001, "highway=footway", 90_001, 90_002, 90_003);
+    rig.loader(2, _ -> {}).load(map.read(folder), List.of(), false);
+    client = new TransitClient(rig.serve(_ -> {}).url());
+    rig.load(ProfileFile.named("foot"), folder.resolve("map.osm"), _ -> {});
+    rig.ok("GET /v1/route?from=1&to=2&profile=foot", "");
+    for (String trip : List.of("from=-0.002,0.003&to=0,0", "to=-0.002,0.003&from=0,0")) {
+      assertThat(journeys(trip)).as(trip).isNotEmpty();
+      assertThat(seconds(journeys(trip).get(0))).isCloseTo(5 * BLOCK_METRES / 1.2, within(3.0));
+      assertThat(journeys(trip + "&access_m=250")).as("too far").isEmpty();
+    }
+  }
+
+  @Test
   void aJamMakesADriverMissTheTrain() throws Exception {
     loadMap();
     String trip = "from=0.024,0.005&to_stop=D&drive_m=1000&geometry=true";

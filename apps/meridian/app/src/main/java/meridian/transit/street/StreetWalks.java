@@ -25,6 +25,8 @@ public final class StreetWalks implements Footways {
   /** A position that is farther from any street is off the map. */
   private static final int MOST_KERB_METRES = 200;
 
+  private static final boolean[] PUBLIC_AND_PRIVATE = {false, true};
+
   /** The point of a street that is nearest to a position. */
   private record Foothold(Position position, Tile.Kerb kerb, Located at) {
     int offset() {
@@ -36,7 +38,27 @@ public final class StreetWalks implements Footways {
     }
   }
 
-  private record Step(Located node, int centimetres, @Nullable Step before) {}
+  /** {@code crossings} counts the stretches of private paths so far. */
+  private record Step(Located node, int centimetres, int crossings, boolean isPrivate, @Nullable Step before) {
+    static final Comparator<Step> BEST_FIRST =
+        (one, other) ->
+            one.crossings != other.crossings
+                ? Integer.compare(one.crossings, other.crossings)
+                : Integer.compare(one.centimetres, other.centimetres);
+
+    static long key(Located node, boolean isPrivate) {
+      return isPrivate ? ~node.id() : node.id();
+    }
+
+    Step to(Located next, boolean byPrivatePath) {
+      return new Step(
+          next,
+          centimetres + StreetWalks.centimetres(node, next),
+          crossings + (byPrivatePath && !isPrivate ? 1 : 0),
+          byPrivatePath,
+          this);
+    }
+  }
 
   /** One that passes no node has no steps. */
   private record Walk(int centimetres, @Nullable Step last, boolean usesStreets) {}
@@ -65,12 +87,12 @@ public final class StreetWalks implements Footways {
     tiles.clear();
     Optional<Foothold> start = foothold(from);
     if (start.isEmpty()) return STRAIGHT.metres(from, to, limit);
-    var reached = spread(start.get(), limit);
+    var walks = new From(start.get(), limit);
     return to.stream()
         .mapToInt(end -> {
           int straight = from.metresTo(end);
           if (straight > limit) return TOO_FAR;
-          Walk walk = foothold(end).map(it -> walk(start.get(), it, reached)).orElse(null);
+          Walk walk = foothold(end).map(walks::to).orElse(null);
           if (walk == null || !walk.usesStreets()) return straight;
           return walk.centimetres() == TOO_FAR
               ? TOO_FAR
@@ -86,7 +108,7 @@ public final class StreetWalks implements Footways {
     Optional<Foothold> start = foothold(from);
     Optional<Foothold> end = foothold(to);
     if (start.isPresent() && end.isPresent()) {
-      Walk walk = walk(start.get(), end.get(), spread(start.get(), limit));
+      Walk walk = new From(start.get(), limit).to(end.get());
       if (walk.usesStreets() && walk.centimetres() <= 100 * limit) {
         List<Step> steps =
             Stream.iterate(walk.last(), Objects::nonNull, it -> Objects.requireNonNull(it).before())
@@ -109,6 +131,41 @@ public final class StreetWalks implements Footways {
     return (int) Math.round(100 * one.metresTo(other.longitude(), other.latitude()));
   }
 
+  /** The walks from one start. As routes do, they take private paths only if no public way exists. */
+  private final class From {
+    private final Foothold start;
+    private final int limit;
+    private final LongObjectHashMap<Step> byPublicPaths;
+    private final boolean isNearPrivatePaths;
+    private final Enclosures enclosures = new Enclosures(node -> neighboursOf(node, false));
+    private @Nullable LongObjectHashMap<Step> byAnyPaths;
+
+    From(Foothold start, int limit) {
+      this.start = start;
+      this.limit = limit;
+      byPublicPaths = spread(start, limit, false);
+      boolean isNear = false;
+      for (var tile : tiles.values()) {
+        isNear |= tile.value.hasPrivatePaths();
+      }
+      isNearPrivatePaths = isNear;
+    }
+
+    Walk to(Foothold end) {
+      Walk walk = walk(start, end, byPublicPaths);
+      if (walk.centimetres() != TOO_FAR
+          || !isNearPrivatePaths
+          || !enclosures.separate(start.kerb().one(), end.kerb().one())) {
+        return walk;
+      }
+      if (byAnyPaths == null) {
+        // It looks past the limit, lest a short cut stand in for a lawful way that is too long.
+        byAnyPaths = spread(start, 2 * limit, true);
+      }
+      return walk(start, end, byAnyPaths);
+    }
+  }
+
   private static Walk walk(Foothold from, Foothold to, LongObjectHashMap<Step> reached) {
     int offsets = from.offset() + to.offset();
     // Two places in one square or park are nearer to each other than to its streets.
@@ -117,35 +174,45 @@ public final class StreetWalks implements Footways {
     if (kerb.equals(from.kerb())) {
       return new Walk(offsets + centimetres(from.at(), to.at()), null, true);
     }
-    var best = new Walk(TOO_FAR, null, true);
+    Step best = null;
     for (Located node : List.of(kerb.one(), kerb.other())) {
-      Step last = reached.get(node.id());
-      if (last != null && last.centimetres() + to.along(node) < best.centimetres()) {
-        best = new Walk(last.centimetres() + to.along(node), last, true);
-      }
-    }
-    return best;
-  }
-
-  /** Dijkstra's search. */
-  private LongObjectHashMap<Step> spread(Foothold start, int limit) {
-    var reached = new LongObjectHashMap<Step>();
-    var queue = new PriorityQueue<>(Comparator.comparingInt(Step::centimetres));
-    for (Located node : List.of(start.kerb().one(), start.kerb().other())) {
-      queue.add(new Step(node, start.along(node), null));
-    }
-    while (!queue.isEmpty() && queue.element().centimetres() <= 100 * limit) {
-      Step step = queue.remove();
-      Located node = step.node();
-      if (!reached.putIfAbsent(node.id(), step)) continue;
-      for (Located next :
-          tile(tileOf(node.longitude()), tileOf(node.latitude())).neighboursOf(node)) {
-        if (!reached.containsKey(next.id())) {
-          queue.add(new Step(next, step.centimetres() + centimetres(node, next), step));
+      for (boolean isPrivate : PUBLIC_AND_PRIVATE) {
+        Step last = reached.get(Step.key(node, isPrivate));
+        if (last != null) {
+          var end = new Step(to.at(), last.centimetres() + to.along(node), last.crossings(), false, last);
+          best = best == null || Step.BEST_FIRST.compare(end, best) < 0 ? end : best;
         }
       }
     }
+    return best == null ? new Walk(TOO_FAR, null, true) : new Walk(best.centimetres(), best.before(), true);
+  }
+
+  /** Dijkstra's search. */
+  private LongObjectHashMap<Step> spread(Foothold start, int limit, boolean mayCross) {
+    var reached = new LongObjectHashMap<Step>();
+    var queue = new PriorityQueue<>(Step.BEST_FIRST);
+    for (Located node : List.of(start.kerb().one(), start.kerb().other())) {
+      queue.add(new Step(node, start.along(node), 0, false, null));
+    }
+    while (!queue.isEmpty()) {
+      Step step = queue.remove();
+      if (step.centimetres() <= 100 * limit
+          && reached.putIfAbsent(Step.key(step.node(), step.isPrivate()), step)) {
+        goOn(step, false, reached, queue);
+        if (mayCross) goOn(step, true, reached, queue);
+      }
+    }
     return reached;
+  }
+
+  private void goOn(Step step, boolean isPrivate, LongObjectHashMap<Step> reached, PriorityQueue<Step> queue) {
+    for (Located next : neighboursOf(step.node(), isPrivate)) {
+      if (!reached.containsKey(Step.key(next, isPrivate))) queue.add(step.to(next, isPrivate));
+    }
+  }
+
+  private List<Located> neighboursOf(Located node, boolean isPrivate) {
+    return tile(tileOf(node.longitude()), tileOf(node.latitude())).neighboursOf(node, isPrivate);
   }
 
   private Optional<Foothold> foothold(Position position) {

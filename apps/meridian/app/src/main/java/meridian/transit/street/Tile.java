@@ -23,6 +23,7 @@ final class Tile {
 
   final List<Kerb> kerbs = new ArrayList<>();
   private final LongObjectHashMap<List<Located>> neighbours = new LongObjectHashMap<>();
+  private final LongObjectHashMap<List<Located>> byPrivatePaths = new LongObjectHashMap<>();
 
   Tile(int column, int row, RoadIndex map) {
     StreetView streets = map.streets();
@@ -33,9 +34,13 @@ final class Tile {
         (tail, head, from, to) -> {
           Junction junction = streets.junctionAt(tail);
           Street street = junction.street(junction.armAlong(to.id()));
-          if (isWalkable(street) && !isBarred(street, streets, tail, head) && join(from, to)) {
-            join(to, from);
-            if (isOpen.admits(tail, head, from, to)) {
+          // What stops a car need not stop a walker, so only a map for walkers is believed in this.
+          boolean isWalked = street.is(Street.WALKED);
+          boolean isBarred = isWalked && (streets.isBarrier(tail) || streets.isBarrier(head));
+          boolean isPrivate = isWalked && street.is(Street.DESTINATION_ONLY);
+          if (isWalkable(street) && !isBarred && join(from, to, isPrivate)) {
+            join(to, from, isPrivate);
+            if (!isPrivate && isOpen.admits(tail, head, from, to)) {
               kerbs.add(new Kerb(from.id() < to.id() ? from : to, from.id() < to.id() ? to : from));
             }
           }
@@ -46,27 +51,24 @@ final class Tile {
     return street.kind() != Street.Kind.MOTORWAY && !street.is(Street.FERRY);
   }
 
-  /** What stops a car need not stop a walker, so only a map for walkers is believed in this. */
-  private static boolean isBarred(Street street, StreetView streets, long tail, long head) {
-    return street.is(Street.WALKED)
-        && (street.is(Street.DESTINATION_ONLY)
-            || streets.isBarrier(tail)
-            || streets.isBarrier(head));
-  }
-
-  private boolean join(Located from, Located to) {
-    if (!neighbours.containsKey(from.id())) neighbours.put(from.id(), new ArrayList<>(2));
-    List<Located> known = neighbours.get(from.id());
+  private boolean join(Located from, Located to, boolean isPrivate) {
+    var all = isPrivate ? byPrivatePaths : neighbours;
+    if (!all.containsKey(from.id())) all.put(from.id(), new ArrayList<>(2));
+    List<Located> known = all.get(from.id());
     return !known.contains(to) && known.add(to);
   }
 
-  /** It has all of them only for a node within the square. */
-  List<Located> neighboursOf(Located node) {
-    return neighbours.getOrDefault(node.id(), List.of());
+  /** By private paths, or by public ones. It has all of them only for a node within the square. */
+  List<Located> neighboursOf(Located node, boolean isPrivate) {
+    return (isPrivate ? byPrivatePaths : neighbours).getOrDefault(node.id(), List.of());
+  }
+
+  boolean hasPrivatePaths() {
+    return !byPrivatePaths.isEmpty();
   }
 
   /** Roughly the heap that it takes. */
   long bytes() {
-    return 200 + 220L * neighbours.size();
+    return 200 + 220L * (neighbours.size() + byPrivatePaths.size());
   }
 }
