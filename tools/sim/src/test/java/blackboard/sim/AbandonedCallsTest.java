@@ -60,7 +60,8 @@ class AbandonedCallsTest {
     dead.forEach(node -> script.cluster.node(node).kill());
     script.runFor(10 * SECONDS);
     // With the trigger at the held key, writes wait behind that and not for the key.
-    script.await(script.space.write(new Close(held + seed % 2L * 500, held, PARTITIONS * KEYS - 1)));
+    script.await(
+        script.space.write(new Close(held + seed % 2L * 500, held, PARTITIONS * KEYS - 1)));
     script.runFor(2 * SECONDS);
 
     List<Long> others = LongStream.range(held + 1, held + 11).boxed().toList();

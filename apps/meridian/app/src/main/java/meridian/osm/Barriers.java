@@ -46,9 +46,12 @@ final class Barriers {
     if (isForThoseWhoCross(tags, profile, key)) {
       return byKind(tags, profile).and(SizeLimits.judge(tags, profile, direction));
     }
-    // Leave to pass does not raise a bar, and only leave that names the profile vouches for an arch.
+    // Leave to pass does not raise a bar, and only leave that names the profile vouches for an
+    // arch.
     String kind = tags.getOrDefault("barrier", "no");
-    boolean isBar = kind.equals("height_restrictor") || (OVERHEAD.contains(kind) && !profile.names(key, profile.ownKey()));
+    boolean isBar =
+        kind.equals("height_restrictor")
+            || (OVERHEAD.contains(kind) && !profile.names(key, profile.ownKey()));
     return (key.isEmpty() ? Verdict.OPEN : Verdict.by(tags, profile, key))
         .and(key.isEmpty() || isBar ? byKind(tags, profile) : Verdict.OPEN)
         .and(Verdict.byOthersBans(tags, profile, key, direction))

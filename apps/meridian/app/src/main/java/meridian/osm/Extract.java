@@ -78,7 +78,8 @@ final class Extract {
   }
 
   private void noteIgnoredTags(String kind, Elements.Head head) {
-    note("conditional tags", kind, head, (key, value) -> ProfileTags.isIgnored(profile, key, value));
+    note(
+        "conditional tags", kind, head, (key, value) -> ProfileTags.isIgnored(profile, key, value));
     note(
         "limits that cannot be read",
         kind,
@@ -215,7 +216,8 @@ final class Extract {
 
     @Override
     public void way(Head head, long[] nodes) {
-      if (targets.contains(head.id()) && forCars.of(head.tags()).map(WayUse::isClosed).orElse(true)) {
+      if (targets.contains(head.id())
+          && forCars.of(head.tags()).map(WayUse::isClosed).orElse(true)) {
         targetsClosedToCars.add(head.id());
       }
       if (!roads.reconcile(head, Arrays.hashCode(nodes))) {

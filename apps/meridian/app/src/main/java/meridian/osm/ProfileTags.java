@@ -114,7 +114,6 @@ final class ProfileTags {
             || (!profile.walks() && key.matches("(oneway|restr).*"))
             || (profile.drives() && key.startsWith("max"));
     List<Clause> clauses = clauses(key, value, profile);
-    return concerns
-        && (clauses.isEmpty() || clauses.stream().anyMatch(it -> it.trips().isEmpty()));
+    return concerns && (clauses.isEmpty() || clauses.stream().anyMatch(it -> it.trips().isEmpty()));
   }
 }

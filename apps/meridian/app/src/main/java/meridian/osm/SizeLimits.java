@@ -132,7 +132,10 @@ final class SizeLimits {
 
   /** In metres or tonnes; 0 if it is unreadable. */
   static double amount(String limit) {
-    String text = METRES_AND_CENTIMETRES.matcher(limit.strip().toLowerCase(Locale.ROOT)).replaceFirst("$1.$2");
+    String text =
+        METRES_AND_CENTIMETRES
+            .matcher(limit.strip().toLowerCase(Locale.ROOT))
+            .replaceFirst("$1.$2");
     Matcher feet = FEET.matcher(text);
     if (feet.matches()) {
       double inches = feet.group(2) == null ? 0 : Double.parseDouble(feet.group(2));

@@ -1,7 +1,7 @@
 package meridian.osm;
 
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import meridian.graph.Numbers;
 

@@ -2,7 +2,6 @@ package meridian.osm;
 
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -198,7 +197,6 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
         || profile.barredWith().stream().anyMatch(tags::containsKey);
   }
 
-  
   private static Verdict lanes(
       Map<String, String> tags, Profile profile, String decidingKey, String direction) {
     Optional<String> byLane = Access.lanesKey(tags, "hov", direction);
@@ -218,8 +216,6 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
     }
     return Verdict.OPEN;
   }
-
-  
 
   /** Only those who drive cannot follow the edge of a square. */
   private static Verdict condition(Map<String, String> tags, Profile profile) {
@@ -242,7 +238,8 @@ record WayUse(Direction forward, Direction backward, boolean ferry, long crossin
         || CYCLEWAYS.stream()
             .anyMatch(side ->
                 tags.getOrDefault(side, "").startsWith("opposite")
-                    || tags.getOrDefault(side + ":oneway", "").matches(isReversed ? "yes|no" : "-1|no"));
+                    || tags.getOrDefault(side + ":oneway", "")
+                        .matches(isReversed ? "yes|no" : "-1|no"));
   }
 
   private static Verdict oneWay(Map<String, String> tags, Profile profile, String direction) {

@@ -106,7 +106,9 @@ class ProfilesTest {
       JsonNode route = rig.ok("GET /route/v1/" + name + stops, "").at("/routes/0");
       assertThat(route.path("distance").asDouble()).isBetween(220.0, 225.0);
       JsonNode onward = rig.ok("GET /route/v1/" + name + stops + "?continue_straight=true", "");
-      assertThat(onward.at("/routes/0/distance").asDouble()).as("to the next node").isBetween(1110.0, 1115.0);
+      assertThat(onward.at("/routes/0/distance").asDouble())
+          .as("to the next node")
+          .isBetween(1110.0, 1115.0);
     }
   }
 

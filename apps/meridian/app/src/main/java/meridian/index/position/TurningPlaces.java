@@ -9,7 +9,8 @@ import meridian.index.street.StreetView;
 
 /**
  * Where a car that faces the wrong way may turn round, and how long that takes. Directions need
- * streets, so every map that is asked has them. Walkers and cyclists turn anywhere. It is for one thread.
+ * streets, so every map that is asked has them. Walkers and cyclists turn anywhere. It is for one
+ * thread.
  */
 public final class TurningPlaces {
   private static final int WITH_ROOM_MILLIS = 20_000;

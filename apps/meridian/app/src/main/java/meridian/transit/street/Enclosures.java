@@ -30,7 +30,9 @@ final class Enclosures {
   private int groupOf(Located start) {
     var seen = LongHashSet.from(start.id());
     var queue = new ArrayDeque<>(List.of(start));
-    while (!queue.isEmpty() && !groups.containsKey(queue.element().id()) && seen.size() <= MOST_NODES) {
+    while (!queue.isEmpty()
+        && !groups.containsKey(queue.element().id())
+        && seen.size() <= MOST_NODES) {
       for (Located next : publicNeighbours.apply(queue.remove())) {
         if (seen.add(next.id())) queue.add(next);
       }

@@ -39,7 +39,8 @@ public final class StreetWalks implements Footways {
   }
 
   /** {@code crossings} counts the stretches of private paths so far. */
-  private record Step(Located node, int centimetres, int crossings, boolean isPrivate, @Nullable Step before) {
+  private record Step(
+      Located node, int centimetres, int crossings, boolean isPrivate, @Nullable Step before) {
     static final Comparator<Step> BEST_FIRST =
         (one, other) ->
             one.crossings != other.crossings
@@ -131,7 +132,9 @@ public final class StreetWalks implements Footways {
     return (int) Math.round(100 * one.metresTo(other.longitude(), other.latitude()));
   }
 
-  /** The walks from one start. As routes do, they take private paths only if no public way exists. */
+  /**
+   * The walks from one start. As routes do, they take private paths only if no public way exists.
+   */
   private final class From {
     private final Foothold start;
     private final int limit;
@@ -179,12 +182,15 @@ public final class StreetWalks implements Footways {
       for (boolean isPrivate : PUBLIC_AND_PRIVATE) {
         Step last = reached.get(Step.key(node, isPrivate));
         if (last != null) {
-          var end = new Step(to.at(), last.centimetres() + to.along(node), last.crossings(), false, last);
+          var end =
+              new Step(to.at(), last.centimetres() + to.along(node), last.crossings(), false, last);
           best = best == null || Step.BEST_FIRST.compare(end, best) < 0 ? end : best;
         }
       }
     }
-    return best == null ? new Walk(TOO_FAR, null, true) : new Walk(best.centimetres(), best.before(), true);
+    return best == null
+        ? new Walk(TOO_FAR, null, true)
+        : new Walk(best.centimetres(), best.before(), true);
   }
 
   /** Dijkstra's search. */
@@ -205,7 +211,8 @@ public final class StreetWalks implements Footways {
     return reached;
   }
 
-  private void goOn(Step step, boolean isPrivate, LongObjectHashMap<Step> reached, PriorityQueue<Step> queue) {
+  private void goOn(
+      Step step, boolean isPrivate, LongObjectHashMap<Step> reached, PriorityQueue<Step> queue) {
     for (Located next : neighboursOf(step.node(), isPrivate)) {
       if (!reached.containsKey(Step.key(next, isPrivate))) queue.add(step.to(next, isPrivate));
     }
