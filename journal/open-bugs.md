@@ -35,7 +35,6 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `drain-loses-partition-zero` | [Its file](bugs/drain-loses-partition-zero.md) has the designs. |
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md), and no replica is left to catch up from. No design is small. |
 | `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |
-| `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-after-checkpoint` | [A replica cannot replay a version from before its checkpoint](bugs/page-expires-in-restart.md). A fix was undone, since it filled disks. |
 | `old-copies-on-majority` | [They can equal what a power cut leaves](telling-an-old-copy.md#what-cannot-be-told). |
 | `restored-namesake-keeps-tokens` | [A restore compares only names](bugs/restored-namesake-keeps-tokens.md). A fix was undone, since it ended good tokens in a recovery. |

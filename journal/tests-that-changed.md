@@ -239,3 +239,5 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 | `lagging-region-refuses-stale` | Its old case now races, so it pauses the service for 60 posts in place of 15. |
 | `SerialReplay`, `SendOrder.sentAgain` | After seed 476 failed: a late return takes the place of a new write in the order of gathering, as the product now has it. |
 | `Checkers.nothingIsLost` | After seed 1 failed: a row that may have expired no longer uses up the removal by key that accounts for another row. |
+| `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. |
+| `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. |
