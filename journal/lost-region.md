@@ -49,6 +49,15 @@ All on five busy cores, so only the differences count.
 | A map of 1.5 million edges with positions, three regions, 8 Mbit/s | Collapsed before the pause. The paused one was fresh 73 s after it. | The others stayed within 0.5 s. The paused one was fresh after 1.5 to 10 s, in three runs. About a tenth of our probes between the other regions got 429. |
 | Three nodes, two services a region, one region paused for 40 s, 6 Mbit/s | Not run | None of 1,948 probes of the other regions failed, and 252 checked answers were exact. Both were fresh after 7 s, with their links full. |
 
+Without a fault, two regions took 2,000 updates and 2,500 lookups a second, for 15 s after a warm-up of 20. The build had the round's other changes too, and the JIT was still at work, so the cause of the difference is not known. It needs a longer run on quiet cores.
+
+| Two runs each | 0.7.0 | Now |
+|---|--:|--:|
+| Both services' CPU, s | 16.6 and 18.9 | 20.8 and 22.1 |
+| The node's CPU, s | 8.5 and 9.1 | 9.9 and 9.4 |
+| Median freshness, ms | 15.2 and 17.4 | 18.2 and 19.2 |
+| Median pair, ms | 0.62 and 0.67 | 0.69 and 0.70 |
+
 On a map, foreign rows are fetched without any fault. The guess was that lengths of paths are the cause, and should come back with the errands. Counted by caller, they are a seventh. Snapping a start that lies in another region is most of the rest, so no errand was changed. A path's places are now fetched together.
 
 ## Verdicts

@@ -414,6 +414,7 @@ final class MirrorTable {
     }
 
     /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is unwrapped at once.
     CompletableFuture<Long> page(List<Wanted> wanted, List<Reply.Row> begun, long fromRow) {
       List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
       long sameFrom = lateChanges.get(batch.partition).sameFrom(epoch.version, keys);
