@@ -76,13 +76,13 @@ class GtfsFeedTest {
           """
           stop_times.txt | ,B,2              | ,Z,2        | line 3: stop_id Z is not in stops.txt
           stop_times.txt | ,B,2              | ,B,1        | line 3: its trip has this stop_sequence on line 2
-          stop_times.txt | 8:50:00           | 8:05:00     | line 5: the trip arrives here before
           stop_times.txt | 8:50:00           | 8:75:00     | line 5: arrival_time must be a time
-          stop_times.txt | 8:25:00           | ''          | line 7: a trip's first and last stops need times
           stop_times.txt | train,8:25        | tram,8:25   | line 7: trip_id tram is not in trips.txt
           stops.txt      | ,                 | ;           | line 1: the header lacks stop_id
           stops.txt      | 52.04             | north       | line 4: the stop_lat must be a number
           stops.txt      | C,Castle          | B,Castle    | line 4: stop_id B is on an earlier line
+          stops.txt      | Bridge            | "Bridge     | line 3: a quote is not closed
+          stop_times.txt | D,20              | D,"20       | line 7: a quote is not closed
           trips.txt      | fast,daily        | fast,never  | line 3: service_id never is not in
           trips.txt      | daily,bus         | daily,b,us  | line 2: it has 4 values
           calendar.txt   | 20261231          | 20260231    | line 2: end_date must be a date
@@ -92,6 +92,79 @@ class GtfsFeedTest {
     assertThatThrownBy(() -> read(FeedText.small().replace(file, old, text)))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("feed.zip: " + file + ", " + message);
+  }
+
+  @Test
+  void twoStrayQuotesDoNotSwallowTheLinesBetweenThem() {
+    FeedText text =
+        FeedText.small()
+            .replace("stops.txt", "Abbey", "\"Abbey")
+            .replace("stops.txt", "Castle", "Castle\"");
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("line 2: a quote is not closed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "Hall "North""       | Hall "North"
+          "C" Street           | "C" Street
+          "Hall "North", East" | Hall "North", East
+          "Hall "N, S" gate"   | Hall "N, S" gate
+          "Pier 5""            | Pier 5"
+          "Old~~Bridge, East"  | Old~~Bridge, East
+          "Bridge~"            | Bridge
+          """)
+  void aNameWithStrayQuotesOrLineBreaksLoadsWithAWarning(String written, String name) {
+    GtfsFeed feed =
+        read(
+            FeedText.small()
+                .replace(
+                    "stops.txt",
+                    "Bridge,52.01,13",
+                    written.replace('~', '\n') + ",52.01,\"13\",,"));
+    assertThat(feed.timetable().stops())
+        .extracting(it -> it.name() + it.latitude())
+        .containsExactly(
+            "Abbey52000000",
+            name.replace('~', '\n') + "52010000",
+            "Castle52040000",
+            "Docks52050000");
+    assertThat(feed.remarks()).singleElement().asString().contains("stops.txt, line 3");
+  }
+
+  @Test
+  void repeatedLinesAreLeftOutWithAWarning() {
+    GtfsFeed feed =
+        read(
+            FeedText.small()
+                .add("stops.txt", "B,Bridge,52.01,13")
+                .add("routes.txt", "slow,1,3")
+                .add("calendar.txt", "daily,1,1,1,1,1,1,1,20260101,20261231")
+                .add("trips.txt", "slow,daily,bus")
+                .add("stop_times.txt", "bus,,,C,3", "bus,,,C,3", "train,8:15:00,8:15:00,B,10"));
+    assertThat(feed.timetable())
+        .usingRecursiveComparison()
+        .isEqualTo(read(FeedText.small()).timetable());
+    assertThat(feed.remarks()).hasSize(5).allMatch(it -> it.contains("repeats an earlier one"));
+  }
+
+  @Test
+  void oneTripWithBadTimesIsLeftOutAndManyRefuseTheFeed() {
+    GtfsFeed backward = read(FeedText.small().replace("stop_times.txt", "8:50:00", "8:05:00"));
+    assertThat(backward.timetable().trips()).extracting(it -> it.id()).containsExactly("train");
+    assertThat(backward.remarks())
+        .singleElement()
+        .asString()
+        .contains("stop_times.txt, line 5: the trip arrives here before");
+    FeedText untimed = FeedText.small().replace("stop_times.txt", "8:25:00", "");
+    assertThat(read(untimed).remarks())
+        .singleElement()
+        .asString()
+        .contains("stop_times.txt, line 7: a trip's first and last stops need times");
+    assertThatThrownBy(() -> read(untimed.replace("stop_times.txt", "8:50:00", "8:05:00")))
+        .hasMessageContainingAll("stop_times.txt, line 5: the trip arrives here before", "2 of 2");
   }
 
   @Test

@@ -29,10 +29,11 @@ final class Calendars {
     }
   }
 
-  final Ids ids = new Ids(WEEKS + " or " + DATES);
+  final Ids ids;
   private final List<Draft> drafts = new ArrayList<>();
 
   Calendars(FeedFiles files) {
+    ids = new Ids(files, WEEKS + " or " + DATES);
     if (!files.has(WEEKS) && !files.has(DATES)) {
       throw files.bad("it has neither " + WEEKS + " nor " + DATES + ", so no trip has a day");
     }
@@ -50,8 +51,7 @@ final class Calendars {
     if (draft.lastDay() < draft.firstDay()) {
       throw new BadInputException("end_date is before start_date");
     }
-    ids.define(row, ID);
-    drafts.add(draft);
+    if (ids.define(row, ID)) drafts.add(draft);
   }
 
   private void addException(Row row) {

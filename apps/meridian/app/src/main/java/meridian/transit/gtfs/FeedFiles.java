@@ -2,9 +2,6 @@ package meridian.transit.gtfs;
 
 import blackboard.wire.Digests;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -84,40 +81,43 @@ final class FeedFiles implements AutoCloseable {
     if (!has(file)) return;
     ZipEntry entry = zip == null ? null : zip.getEntry(folder + file);
     var checksum = new CRC32();
-    long line = 0;
     try (InputStream bytes =
-            zip == null ? Files.newInputStream(path.resolve(file)) : zip.getInputStream(entry);
-        CsvReader<CsvRecord> records =
-            CsvReader.builder()
-                .detectBomHeader(true)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .trimWhitespacesAroundQuotes(true)
-                .ofCsvRecord(
-                    new DigestInputStream(new CheckedInputStream(bytes, checksum), digest))) {
-      Map<String, Integer> header = new HashMap<>();
-      for (CsvRecord record : records) {
-        line = record.getStartingLineNumber();
-        var row = new Row(header, record);
-        try {
-          if (row.isBlank()) continue;
-          if (header.isEmpty()) {
-            row.nameColumns(columns);
-          } else {
-            row.requireFit();
-            action.accept(row);
-          }
-        } catch (BadInputException e) {
-          throw bad(file, line, e.reason());
-        }
-      }
+        zip == null ? Files.newInputStream(path.resolve(file)) : zip.getInputStream(entry)) {
+      readRows(
+          file,
+          new Lines(
+              new DigestInputStream(new CheckedInputStream(bytes, checksum), digest),
+              (kind, line) -> remark(file, line, kind)),
+          columns,
+          action);
     } catch (IOException e) {
       throw InputFiles.unreadable(path + ": " + file, e);
-    } catch (UncheckedIOException | CsvParseException e) {
-      throw bad(file, line + 1, Objects.requireNonNullElse(e.getCause(), e).getMessage() + "");
+    } catch (UncheckedIOException e) {
+      throw bad(
+          file + " cannot be read: " + Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
     if (entry != null && entry.getCrc() != checksum.getValue()) {
       throw bad(file + " is damaged, since its checksum is wrong; download the feed again");
+    }
+  }
+
+  private void readRows(String file, Lines lines, List<String> columns, Consumer<Row> action) {
+    Map<String, Integer> header = new HashMap<>();
+    try {
+      for (List<String> cells = lines.next(); cells != null; cells = lines.next()) {
+        var row = new Row(header, cells, file, lines.number());
+        if (header.isEmpty()) {
+          row.nameColumns(columns);
+        } else {
+          row.requireFit();
+          action.accept(row);
+        }
+      }
+    } catch (BadInputException e) {
+      throw bad(file, lines.number(), e.reason());
+    } catch (UncheckedIOException | CsvParseException e) {
+      throw bad(
+          file, lines.number() + 1, Objects.requireNonNullElse(e.getCause(), e).getMessage() + "");
     }
   }
 
@@ -135,6 +135,10 @@ final class FeedFiles implements AutoCloseable {
         file + kind,
         new Remark("%s: %s, line %d: %s".formatted(path, file, line, kind), 1),
         (old, _) -> new Remark(old.first(), old.count() + 1));
+  }
+
+  void remarkRepeat(String file, long line) {
+    remark(file, line, "a line that repeats an earlier one is left out");
   }
 
   List<String> remarks() {

@@ -22,18 +22,19 @@ public record GtfsFeed(Timetable timetable, String digest, List<String> remarks)
       ZoneId zone = zone(files);
       var stops = new Stops(files);
       var calendars = new Calendars(files);
-      var routeIds = new Ids("routes.txt");
+      var routeIds = new Ids(files, "routes.txt");
       List<Entry.Route> routes = new ArrayList<>();
       files.read(
           "routes.txt",
           List.of("route_id", "route_type"),
-          row ->
-              routes.add(
-                  new Entry.Route(
-                      routeIds.define(row, "route_id"),
-                      row.text(
-                          row.has("route_short_name") ? "route_short_name" : "route_long_name"),
-                      row.number("route_type", 0, Integer.MAX_VALUE))));
+          row -> {
+            if (!routeIds.define(row, "route_id")) return;
+            routes.add(
+                new Entry.Route(
+                    row.text("route_id"),
+                    row.text(row.has("route_short_name") ? "route_short_name" : "route_long_name"),
+                    row.number("route_type", 0, Integer.MAX_VALUE)));
+          });
       var trips = new Trips(files, stops, routeIds, calendars.ids);
       var transfers = new Transfers(files, stops.ids, routeIds, trips);
       var timetable =

@@ -1,5 +1,6 @@
 package meridian.transit.gtfs;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import meridian.graph.BadInputException;
@@ -8,21 +9,31 @@ import meridian.rules.transit.Entry;
 
 /** Numbers the ids that one file defines. */
 final class Ids {
+  private final FeedFiles files;
   private final String file;
+  private final LongArrayList fingerprints = new LongArrayList();
   private final Map<String, Integer> numbers = new HashMap<>();
 
-  Ids(String file) {
+  Ids(FeedFiles files, String file) {
+    this.files = files;
     this.file = file;
   }
 
-  /** Gives the row's id the next number, and returns the id. */
-  String define(Row row, String column) {
+  /** Gives the row's id the next number. Returns false if the row only repeats an earlier one. */
+  boolean define(Row row, String column) {
     String id = row.required(column);
-    if (numbers.putIfAbsent(id, numbers.size()) != null) {
-      throw new BadInputException(
-          "%s %s is on an earlier line too".formatted(column, Numbers.shown(id)));
+    Integer earlier = numbers.putIfAbsent(id, numbers.size());
+    if (earlier == null) {
+      fingerprints.add(row.fingerprint());
+      return true;
     }
-    return id;
+    if (fingerprints.get(earlier) != row.fingerprint()) {
+      throw new BadInputException(
+          "%s %s is on an earlier line too, with other values"
+              .formatted(column, Numbers.shown(id)));
+    }
+    files.remarkRepeat(row.file(), row.line());
+    return false;
   }
 
   int find(String id) {

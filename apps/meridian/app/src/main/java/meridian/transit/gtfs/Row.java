@@ -1,35 +1,36 @@
 package meridian.transit.gtfs;
 
-import de.siegmar.fastcsv.reader.CsvRecord;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.zip.CRC32;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
 import meridian.transit.ServiceDays;
 
 /** One line of a feed's table. A column that the line or the table lacks is empty. */
-record Row(Map<String, Integer> header, CsvRecord cells) {
-  long line() {
-    return cells.getStartingLineNumber();
-  }
-
-  boolean isBlank() {
-    return isBlankFrom(0);
+record Row(Map<String, Integer> header, List<String> cells, String file, long line) {
+  /** The same for lines with the same values. A feed has too many lines to keep them. */
+  long fingerprint() {
+    String text = String.join("\n", cells.stream().map(String::strip).toList()).stripTrailing();
+    var checksum = new CRC32();
+    checksum.update(text.getBytes(StandardCharsets.UTF_8));
+    return (long) text.hashCode() << Integer.SIZE | checksum.getValue();
   }
 
   private boolean isBlankFrom(int first) {
-    for (int i = first; i < cells.getFieldCount(); i++) {
-      if (!cells.getField(i).isBlank()) return false;
+    for (int i = first; i < cells.size(); i++) {
+      if (!cells.get(i).isBlank()) return false;
     }
     return true;
   }
 
   /** Takes this line as the header. */
   void nameColumns(List<String> required) {
-    for (int i = 0; i < cells.getFieldCount(); i++) {
-      String name = cells.getField(i).strip().toLowerCase(Locale.ROOT);
+    for (int i = 0; i < cells.size(); i++) {
+      String name = cells.get(i).strip().toLowerCase(Locale.ROOT);
       if (header.putIfAbsent(name.isEmpty() ? " " + i : name, i) != null) {
         throw new BadInputException("the header has " + name + " twice");
       }
@@ -48,13 +49,13 @@ record Row(Map<String, Integer> header, CsvRecord cells) {
     if (!isBlankFrom(header.size())) {
       throw new BadInputException(
           "it has %d values, and the header has %d; put a value with a comma in quotes"
-              .formatted(cells.getFieldCount(), header.size()));
+              .formatted(cells.size(), header.size()));
     }
   }
 
   String text(String column) {
     Integer place = header.get(column);
-    return place == null || place >= cells.getFieldCount() ? "" : cells.getField(place).strip();
+    return place == null || place >= cells.size() ? "" : cells.get(place).strip();
   }
 
   boolean has(String column) {

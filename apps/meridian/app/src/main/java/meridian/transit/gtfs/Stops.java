@@ -16,24 +16,25 @@ final class Stops {
   private static final int STATION = 1;
   private static final int BOARDING_AREA = 4;
 
-  final Ids ids = new Ids(FILE + " as a stop or station");
+  final Ids ids;
   final List<Entry.Stop> all = new ArrayList<>();
 
   Stops(FeedFiles files) {
+    ids = new Ids(files, FILE + " as a stop or station");
     Map<Integer, Row> children = new HashMap<>();
     files.read(
         FILE,
         List.of("stop_id", "stop_lat", "stop_lon"),
         row -> {
           int kind = row.numberOr(0, "location_type", BOARDING_AREA);
-          if (kind > STATION) return;
+          if (kind > STATION || !ids.define(row, "stop_id")) return;
           if (kind != STATION && row.has("parent_station")) children.put(all.size(), row);
           if (row.text("stop_name").indexOf('\ufffd') >= 0) {
             files.remark(FILE, row.line(), "a name is not UTF-8 text, so some letters are lost");
           }
           all.add(
               new Entry.Stop(
-                  ids.define(row, "stop_id"),
+                  row.text("stop_id"),
                   row.text("stop_name"),
                   row.millionths("stop_lon", 180),
                   row.millionths("stop_lat", 90),

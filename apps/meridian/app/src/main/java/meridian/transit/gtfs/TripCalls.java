@@ -25,6 +25,18 @@ final class TripCalls {
   private static final int WIDTH = 7;
   private static final int NOT_AVAILABLE = 1;
 
+  /** A trip's times are missing or run backward. */
+  static final class BadTimesException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final int line;
+
+    BadTimesException(int line, String problem) {
+      super(problem);
+      this.line = line;
+    }
+  }
+
   /** A country has tens of millions of calls, so they are not objects. */
   private final IntArrayList values = new IntArrayList();
 
@@ -52,8 +64,8 @@ final class TripCalls {
         (int) row.line());
   }
 
-  int size() {
-    return values.size() / WIDTH;
+  private int size() {
+    return order.length;
   }
 
   private int get(int call, int field) {
@@ -64,30 +76,47 @@ final class TripCalls {
   Entry.Pattern pattern(FeedFiles files) {
     order =
         IndirectSort.mergesort(
-            0, size(), (a, b) -> Integer.compare(values.get(a * WIDTH), values.get(b * WIDTH)));
+            0,
+            values.size() / WIDTH,
+            (a, b) -> Integer.compare(values.get(a * WIDTH), values.get(b * WIDTH)));
+    dropRepeats(files);
     var pattern = new Entry.Pattern(new int[size()], new int[size()], new byte[size()]);
     for (int call = 0; call < size(); call++) {
       pattern.stops()[call] = get(call, STOP);
       pattern.sequences()[call] = get(call, SEQUENCE);
       pattern.doors()[call] = (byte) get(call, DOORS);
-      if (call > 0 && get(call, SEQUENCE) == get(call - 1, SEQUENCE)) {
-        throw files.bad(
-            FILE,
-            get(call, LINE),
-            "its trip has this stop_sequence on line %d too".formatted(get(call - 1, LINE)));
-      }
     }
     return pattern;
   }
 
+  private void dropRepeats(FeedFiles files) {
+    int count = 0;
+    for (int call = 0; call < size(); call++) {
+      if (count == 0 || get(call, SEQUENCE) != get(count - 1, SEQUENCE)) {
+        order[count++] = order[call];
+        continue;
+      }
+      for (int field = 0; field < LINE; field++) {
+        if (get(call, field) != get(count - 1, field)) {
+          throw files.bad(
+              FILE,
+              get(call, LINE),
+              "its trip has this stop_sequence on line %d too".formatted(get(count - 1, LINE)));
+        }
+      }
+      files.remarkRepeat(FILE, get(call, LINE));
+    }
+    order = Arrays.copyOf(order, count);
+  }
+
   /** Each call's arrival and departure, in seconds of the service day. */
-  int[] times(FeedFiles files, List<Entry.Stop> stops) {
+  int[] times(FeedFiles files, List<Entry.Stop> stops) throws BadTimesException {
     int[] times = new int[2 * size()];
     int timed = 0;
     for (int call = 0; call < size(); call++) {
       if (get(call, ARRIVAL) == NONE) {
         if (call > 0 && call < size() - 1) continue;
-        throw files.bad(FILE, get(call, LINE), "a trip's first and last stops need times");
+        throw new BadTimesException(get(call, LINE), "a trip's first and last stops need times");
       }
       times[2 * call] = notBefore(call == 0 ? 0 : times[2 * timed + 1], call, ARRIVAL, files);
       times[2 * call + 1] = notBefore(times[2 * call], call, DEPARTURE, files);
@@ -97,7 +126,8 @@ final class TripCalls {
     return times;
   }
 
-  private int notBefore(int earlier, int call, int field, FeedFiles files) {
+  private int notBefore(int earlier, int call, int field, FeedFiles files)
+      throws BadTimesException {
     int time = get(call, field);
     if (time >= earlier) return time;
     int nextDay = time + ServiceDays.DAY_SECONDS;
@@ -106,8 +136,7 @@ final class TripCalls {
           FILE, get(call, LINE), "a trip's clock starts again at midnight, so 24 hours are added");
       return nextDay;
     }
-    throw files.bad(
-        FILE,
+    throw new BadTimesException(
         get(call, LINE),
         field == ARRIVAL
             ? "the trip arrives here before it has left the stop before"

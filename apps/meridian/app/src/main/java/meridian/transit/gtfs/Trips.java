@@ -12,6 +12,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
 import meridian.transit.ServiceDays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads trips.txt, stop_times.txt and frequencies.txt. Trips share what they have in common. */
 final class Trips {
@@ -36,34 +37,48 @@ final class Trips {
 
   private final FeedFiles files;
   private final Stops stops;
-  private final Ids ids = new Ids(FILE);
+  private final Ids ids;
   private final List<Draft> drafts = new ArrayList<>();
   private final Map<String, Integer> kept = new HashMap<>();
   private final Map<List<Object>, Integer> patternNumbers = new HashMap<>();
   private final Map<IntBuffer, Integer> timingNumbers = new HashMap<>();
   private int repeatCount;
+  private int badTimesCount;
+  private TripCalls.@Nullable BadTimesException firstBadTimes;
 
   Trips(FeedFiles files, Stops stops, Ids routes, Ids calendars) {
     this.files = files;
     this.stops = stops;
+    ids = new Ids(files, FILE);
     files.read(
         FILE,
         List.of(ID, "route_id", "service_id"),
-        row ->
-            drafts.add(
-                new Draft(
-                    ids.define(row, ID),
-                    row.line(),
-                    row.text("trip_headsign").intern(),
-                    routes.require(row, "route_id"),
-                    row.numberOr(Entry.NONE, "direction_id", Integer.MAX_VALUE),
-                    calendars.require(row, "service_id"),
-                    new TripCalls(),
-                    new IntArrayList(0))));
+        row -> {
+          if (!ids.define(row, ID)) return;
+          drafts.add(
+              new Draft(
+                  row.text(ID),
+                  row.line(),
+                  row.text("trip_headsign").intern(),
+                  routes.require(row, "route_id"),
+                  row.numberOr(Entry.NONE, "direction_id", Integer.MAX_VALUE),
+                  calendars.require(row, "service_id"),
+                  new TripCalls(),
+                  new IntArrayList(0)));
+        });
     files.read(TripCalls.FILE, List.of(ID, "stop_id", "stop_sequence"), this::addCall);
     files.readIfThere(
         FREQUENCIES, List.of(ID, "start_time", "end_time", "headway_secs"), this::addRepeats);
     drafts.forEach(this::finish);
+    // Many such trips are a fault of the whole export, which must not replace a sound timetable.
+    if (firstBadTimes != null
+        && (all.isEmpty() || badTimesCount > Math.max(1, drafts.size() / 20))) {
+      throw files.bad(
+          TripCalls.FILE,
+          firstBadTimes.line,
+          "%s (%,d of %,d trips have bad times)"
+              .formatted(firstBadTimes.getMessage(), badTimesCount, drafts.size()));
+    }
     if (all.isEmpty()) throw files.bad(TripCalls.FILE + " gives no trip two stops");
   }
 
@@ -105,12 +120,19 @@ final class Trips {
   }
 
   private void finish(Draft draft) {
-    if (draft.calls().size() < 2) {
+    Entry.Pattern pattern = draft.calls().pattern(files);
+    if (pattern.stops().length < 2) {
       files.remark(FILE, draft.line(), "a trip with fewer than two stops is left out");
       return;
     }
-    Entry.Pattern pattern = draft.calls().pattern(files);
-    int[] times = draft.calls().times(files, stops.all);
+    int[] times;
+    try {
+      times = draft.calls().times(files, stops.all);
+    } catch (TripCalls.BadTimesException e) {
+      files.remark(TripCalls.FILE, e.line, e.getMessage() + ", so the trip is left out");
+      if (badTimesCount++ == 0) firstBadTimes = e;
+      return;
+    }
     int start = times[1];
     Arrays.setAll(times, i -> times[i] - start);
     boolean repeats = !draft.repeats().isEmpty();
