@@ -207,7 +207,7 @@ class FullNodeTest {
   void aSmallNodeCountsEntriesThatItsMachinesHaveYetToApply(int moment) {
     Script script = Script.withLog(100, STORE, HEAP_BYTES, 512 << 10);
     SimNode small = shrink(script);
-    script.runFor(moment * 37 * MILLIS);
+    script.runFor(moment * 37L * MILLIS);
     write(script, 0, BOXES);
     for (int node = 1; node <= 3; node++) script.cluster.node(node).cutPower();
     for (int node = 1; node <= 3; node++) script.cluster.node(node).start();
