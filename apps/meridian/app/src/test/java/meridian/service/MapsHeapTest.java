@@ -1,5 +1,10 @@
 package meridian.service;
 
+import blackboard.client.Blackboard;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,7 +22,7 @@ class MapsHeapTest {
   @TempDir Path folder;
 
   @Test
-  void profilesThatAreCachedAtOnceDoNotEachTakeTheHeap() throws IOException {
+  void theHeapIsTouchedOnceForAllProfiles() throws Exception {
     try (var shell = new Shell(folder, 1)) {
       shell.write(
           "town.osm",
@@ -28,11 +33,19 @@ class MapsHeapTest {
           </osm>
           """);
       shell.succeed("load --cluster c --partitions 1 --profile truck,bike,foot town.osm");
-      Shell.Served service = shell.serve("--threads 2", "-Xmx160m");
-      var client = new ServiceClient(service.url(), Optional.empty());
-      for (String profile : List.of("car", "truck", "bike", "foot")) {
-        String route = "/v1/route?from=7,45&to=7.001,45&profile=" + profile;
-        assertThat(client.get(route).path("time").asLong()).isPositive();
+      var touches = new AtomicInteger();
+      var memory = new Service.Memory(1 << 30, _ -> {}, _ -> touches.incrementAndGet());
+      var warm = new Semaphore(0);
+      Consumer<String> log = line -> warm.release(line.contains("is warm") ? 1 : 0);
+      try (var cluster = Blackboard.connect(folder.resolve("c").toString());
+          var service =
+              new Service(cluster, "meridian", Service.Options.privately(true), log, memory)) {
+        var client = new ServiceClient(service.url(), Optional.empty());
+        // A real lookup ends the rehearsal.
+        while (!warm.tryAcquire(4, 100, TimeUnit.MILLISECONDS)) {
+          client.get("/v1/route?from=7,45&to=7.001,45");
+        }
+        assertThat(touches).hasValue(1);
       }
     }
   }

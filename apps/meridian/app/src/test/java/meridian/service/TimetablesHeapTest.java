@@ -103,10 +103,10 @@ class TimetablesHeapTest {
 
   @Test
   void longWalksThatOutweighTheHeapAreWorkedOutAgain() throws IOException {
-    var city = new LargeFeed(6400, 0, 160, 40, 640, 1, 0, "t");
+    var city = new LargeFeed(6400, 0, 160, 40, 160, 300, 0, "t");
     load(city);
     Shell.Served service = shell.serve("--threads 2 --warm-up 0", "-Xmx128m");
-    String area = "/v1/isochrone?mode=transit&from_stop=s0&walk_m=2000&seconds=3600";
+    String area = "/v1/isochrone?mode=transit&from_stop=s0&walk_m=2000&seconds=7200";
     ok(new TransitClient(service.url()).get(area + WHEN));
     Shell.Served roomy = shell.serve("--threads 2 --warm-up 0", "-Xmx1g");
     assertThat(departure(service, city, 2000)).isNotEmpty().isEqualTo(departure(roomy, city, 2000));
