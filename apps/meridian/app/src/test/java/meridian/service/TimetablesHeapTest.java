@@ -61,7 +61,8 @@ class TimetablesHeapTest {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     Process counting =
         new ProcessBuilder(jcmd, "" + service.process().pid(), "GC.class_histogram").start();
-    String[] words = new String(counting.getInputStream().readAllBytes(), UTF_8).split("\\s+");
+    String[] words =
+        new String(counting.getInputStream().readAllBytes(), UTF_8).strip().split("\\s+", -1);
     return Long.parseLong(words[words.length - 1]);
   }
 
