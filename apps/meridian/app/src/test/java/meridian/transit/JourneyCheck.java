@@ -103,6 +103,7 @@ public final class JourneyCheck {
     boolean isEnd = first == ON_FOOT || second == ON_FOOT;
     int usual = Math.max(isEnd ? 0 : changeSeconds, (int) Math.ceil(metres * 5 / 6.0));
     for (Rule rule : rulesByPair.get(left * town.stops.size() + reached)) {
+      if (isEnd && rule.type() == 3) continue;
       if (fits(rule.fromRoute(), first.route())
           && fits(rule.toRoute(), second.route())
           && fits(rule.fromTrip(), first.trip())

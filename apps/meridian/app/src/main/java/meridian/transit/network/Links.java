@@ -1,5 +1,6 @@
 package meridian.transit.network;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,8 @@ public final class Links {
   /**
    * A way between two stops that the feed joins. It may serve even one who will not walk so far.
    *
+   * @param metres in a straight line, which counts within a station and under a rule that permits
+   * @param streetMetres may be {@link Footways#TOO_FAR} beyond the limit, or within a station
    * @param isWithin whether they are one stop, or share a station
    * @param outward the feed's rules for going to {@code stop}, most specific first
    * @param inward those for coming from it
@@ -26,6 +29,7 @@ public final class Links {
   public record Link(
       int stop,
       int metres,
+      int streetMetres,
       boolean isWithin,
       List<Entry.Transfer> outward,
       List<Entry.Transfer> inward) {}
@@ -98,25 +102,28 @@ public final class Links {
 
   private Ways find(int stop, int limit, Footways footways) {
     Position here = stops.position(stop);
-    // What a feed joins has a way of its own, which the streets need not show.
     Set<Integer> joined = new TreeSet<>(berths.joinedTo(stop));
     joined.addAll(stops.withPlatforms(stops.station(stop)));
+    List<Integer> near = stops.near(here, limit);
+    near.removeIf(other -> stops.station(other) == stops.station(stop));
+    int[] metres = footways.metres(here, near.stream().map(stops::position).toList(), limit);
+    var walks = new LongArrayList(metres.length);
+    var streetMetres = new IntIntHashMap();
+    for (int i = 0; i < metres.length; i++) {
+      if (metres[i] > limit) continue;
+      if (joined.contains(near.get(i))) streetMetres.put(near.get(i), metres[i]);
+      else walks.add((long) metres[i] << Integer.SIZE | near.get(i));
+    }
     List<Link> stated = new ArrayList<>();
     for (int other : joined) {
       stated.add(
           new Link(
               other,
               here.metresTo(stops.position(other)),
+              streetMetres.getOrDefault(other, Footways.TOO_FAR),
               stops.station(other) == stops.station(stop),
               berths.rules(stop, other),
               berths.rules(other, stop)));
-    }
-    List<Integer> near = stops.near(here, limit);
-    near.removeIf(joined::contains);
-    int[] metres = footways.metres(here, near.stream().map(stops::position).toList(), limit);
-    var walks = new LongArrayList(metres.length);
-    for (int i = 0; i < metres.length; i++) {
-      if (metres[i] <= limit) walks.add((long) metres[i] << Integer.SIZE | near.get(i));
     }
     return new Ways(stop, limit, footways.ground(), stated.toArray(Link[]::new), walks.toArray());
   }

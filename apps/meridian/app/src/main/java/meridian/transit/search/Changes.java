@@ -58,11 +58,18 @@ final class Changes {
         });
   }
 
-  /** The same between stops, for a rider who has not ridden yet or will ride no more. */
+  /**
+   * The same between stops, for a rider who has not ridden yet or will ride no more. That is no
+   * change, so no rule forbids it, but one that permits a change shows that there is a way.
+   */
   void fromStop(int stop, boolean outward, Visitor visitor) {
     Ways ways = ways(stop);
     for (Link link : ways.stated) {
-      Transfer rule = firstFor(link.stop(), rules(link, stop, outward), outward);
+      List<Transfer> permitting =
+          rules(link, stop, outward).stream()
+              .filter(it -> it.kind() != Transfer.Kind.FORBIDDEN)
+              .toList();
+      Transfer rule = firstFor(link.stop(), permitting, outward);
       boolean isAssured = rule != null && rule.kind() == Transfer.Kind.ASSURED;
       int seconds = isAssured ? Footways.seconds(link.metres()) : seconds(link, rule, 0);
       if (seconds != IMPOSSIBLE && link.stop() != stop) visitor.reach(link.stop(), seconds);
@@ -88,7 +95,10 @@ final class Changes {
   private int seconds(Link link, @Nullable Transfer rule, int least) {
     int usual = Math.max(least, Footways.seconds(link.metres()));
     if (rule == null) {
-      return link.isWithin() || link.metres() <= terms.walkMetres() ? usual : IMPOSSIBLE;
+      if (link.isWithin()) return usual;
+      return link.streetMetres() <= terms.walkMetres()
+          ? Math.max(least, Footways.seconds(link.streetMetres()))
+          : IMPOSSIBLE;
     }
     return switch (rule.kind()) {
       case POSSIBLE -> usual;
