@@ -84,6 +84,12 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
     return its.required() < its.fields().size() || its.storedFields().hasExtensions();
   }
 
+  /** The rules and expiries that only the next program has. */
+  public List<String> addedPausableNames() {
+    List<String> before = present == null ? List.of() : present.pausableNames();
+    return next.pausableNames().stream().filter(it -> !before.contains(it)).toList();
+  }
+
   /** The present program's rule of that name on the same fields. Its function may differ. */
   public Optional<RuleDef> presentDeadline(RuleDef rule) {
     return Optional.ofNullable(present).stream()

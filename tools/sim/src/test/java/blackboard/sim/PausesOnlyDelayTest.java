@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -229,6 +230,55 @@ class PausesOnlyDelayTest {
     assertThat(resumeAll(copy).pausedRules()).isEmpty();
     script.runFor(5 * SECONDS);
     assertThat(all(copy, Visit.class)).isEmpty();
+  }
+
+  @Test
+  void aDeployDoesNotPauseAgainWhatWasResumedByName() {
+    script = new Script(3, 2, new Sessions(false, "renew"));
+    AsyncSpace copy = pausedCopy("test", "copy", 2);
+    pause(copy, "renew", false);
+    script.await(script.clients.upgradeJudged(copy.spec().id(), new Sessions(false, "renew")));
+    assertThat(specOf(copy).pausedRules()).containsExactly("expire Session");
+  }
+
+  /** Jobs of kind 1 are urgent. The others go into a digest, or into pairs. */
+  record Digests(boolean inRuns, boolean gathers) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.hashed(Long.class);
+      var jobs = rules.bag(Job.class, ids, Job::id);
+      var done = rules.bag(Done.class, ids, Done::id);
+      rules
+          .rule("alarm", jobs)
+          .when(it -> it.kind() == 1)
+          .fire((job, out) -> out.emit(done, new Done(job.id(), "alarm")));
+      var digest = rules.rule("digest", jobs).after(Duration.ofSeconds(2));
+      if (gathers) {
+        digest
+            .with(jobs.gather())
+            .fire((job, all, out) -> out.emit(done, new Done(job.id(), "digest of " + all.size())));
+      } else {
+        digest
+            .with(jobs.take(Job::id))
+            .fire((job, other, out) ->
+                out.emit(done, new Done(job.id(), "pair of " + (job.kind() + other.kind()))));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void noOtherRuleTakesOrGathersAPausedRulesTriggers(boolean inRuns, boolean gathers) {
+    script = new Script(3, 2, new Digests(inRuns, gathers));
+    pause(script.space, "alarm", true);
+    script.await(script.space.write(new Job(1, 0), new Job(1, 1), new Job(1, 2)));
+    script.runFor(10 * SECONDS);
+    pause(script.space, "alarm", false);
+    script.runFor(10 * SECONDS);
+    assertThat(all(script.space, Done.class))
+        .containsExactlyInAnyOrder(
+            new Done(1, "alarm"), new Done(1, gathers ? "digest of 2" : "pair of 2"));
   }
 
   @Test

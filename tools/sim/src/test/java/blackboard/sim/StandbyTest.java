@@ -237,24 +237,40 @@ class StandbyTest extends FollowedLedger {
     assertThat(count(promote(Promotion.AS_IT_IS), Receipt.class)).isEqualTo(100);
   }
 
+  private ControlRequest.CreateSpace deployOfItsName() {
+    return new ControlRequest.CreateSpace(
+        1,
+        "standby",
+        1,
+        false,
+        0,
+        script.cluster.jarOf(new Ledger(false, true)),
+        script.spec.layout(),
+        List.of(),
+        3);
+  }
+
+  @Test
+  void aWaitingDeployDoesNotTakeItsNameWhileItIsFilledAnew() {
+    start(false);
+    follow(USUAL);
+    var standby = standBy(target);
+    for (int round = 0; round < 8; round++) {
+      transferFor(2 * SECONDS);
+      var rival = client.control(deployOfItsName());
+      var _ = script.deploy(new Ledger(false, round % 2 != 0));
+      assertThat(failureOf(rival)).hasMessageContaining("a standby");
+      assertThat(standby).isNotDone();
+    }
+  }
+
   @Test
   void neitherADeployNorARestoreTakesItsName() throws IOException {
     start(false);
     follow(USUAL);
     var standby = standBy(target);
     transferFor(2 * SECONDS);
-    var create =
-        new ControlRequest.CreateSpace(
-            1,
-            "standby",
-            1,
-            false,
-            0,
-            script.cluster.jarOf(new Ledger(false, true)),
-            script.spec.layout(),
-            List.of(),
-            3);
-    assertThat(failureOf(client.control(create))).hasMessageContaining("a standby");
+    assertThat(failureOf(client.control(deployOfItsName()))).hasMessageContaining("a standby");
     try (Replay replay = replay(Optional.empty())) {
       var wishes =
           new Restore.Wishes(Optional.of("standby"), OptionalInt.empty(), OptionalInt.empty());

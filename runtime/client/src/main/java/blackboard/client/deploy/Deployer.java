@@ -516,8 +516,9 @@ public final class Deployer {
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
+  /** A copy that was restored with its rules paused does not start a new one by itself. */
   private List<String> rulesToPause(SpaceSpec from) {
-    return from.isPausedByRestore() ? next.pausableNames() : List.of();
+    return from.isPausedByRestore() ? change.addedPausableNames() : List.of();
   }
 
   private Mixing.Answer mixing() {

@@ -50,7 +50,7 @@ public final class OperatorChanges {
       throws ControlRefusal {
     return switch (change) {
       case ControlRequest.CreateSpace create -> {
-        var _ = takeName(create.name(), draft, unattended);
+        var _ = takeName(create.name(), false, draft, unattended);
         Outcome created = create(create, create.name(), draft, loads);
         if (create.keepsTokens()) TokenChanges.spaceRestored(create.name(), draft);
         else TokenChanges.spaceCreated(create.name(), caller, draft);
@@ -274,7 +274,7 @@ public final class OperatorChanges {
       ControlRequest.CreateSpace create, MapDraft draft, Loads loads, Unattended unattended)
       throws ControlRefusal {
     refuseIfTaken(create.name(), draft.map());
-    Promotion asked = takeName(create.name(), draft, unattended);
+    Promotion asked = takeName(create.name(), true, draft, unattended);
     Outcome created = create(create, create.name() + SpaceSpec.RESTORING, draft, loads);
     if (asked != Promotion.NONE) {
       draft.edit(new MapDelta.Promote(draft.map().lastSpace(), asked));
@@ -286,13 +286,14 @@ public final class OperatorChanges {
    * A restore or a standby owns its name while it runs. One that was killed must not keep its
    * successor from the room that it needs. Returns what an operator had asked of that one.
    */
-  private static Promotion takeName(String name, MapDraft draft, Unattended unattended)
+  private static Promotion takeName(
+      String name, boolean forRestore, MapDraft draft, Unattended unattended)
       throws ControlRefusal {
     ClusterMap.Space hidden = draft.map().restoring(name).orElse(null);
     if (hidden == null) {
       return Promotion.NONE;
     }
-    if (unattended.isAttended(hidden.spec().id())) {
+    if (!unattended.givesWay(hidden.spec().id(), forRestore)) {
       throw new ControlRefusal(
           Why.NOT_YET,
           "a standby or a restore is filling a space %s in this cluster; stop that, or use another name"

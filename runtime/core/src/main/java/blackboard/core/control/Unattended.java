@@ -16,8 +16,11 @@ final class Unattended {
   /** Shorter, since writes wait meanwhile. */
   private static final long HOLD_MILLIS = 10_000;
 
-  /** A few signs of life. After that a restore gives way to whoever wants its name. */
-  private static final long ALIVE_MILLIS = 3000;
+  /** A few signs of life. After that a restore gives way to another, which may be its refill. */
+  private static final long GIVES_WAY_TO_RESTORE_MILLIS = 3000;
+
+  /** Longer than a standby takes to refill or restart, and shorter than a deploy keeps trying. */
+  private static final long GIVES_WAY_TO_DEPLOY_MILLIS = 20_000;
 
   /** By space. It counts beats, so that a leader that was itself stalled blames nobody. */
   private final Map<Integer, Long> silentMillis = new TreeMap<>();
@@ -26,8 +29,9 @@ final class Unattended {
     silentMillis.remove(space);
   }
 
-  boolean isAttended(int space) {
-    return silentMillis.getOrDefault(space, 0L) <= ALIVE_MILLIS;
+  boolean givesWay(int space, boolean toRestore) {
+    return silentMillis.getOrDefault(space, 0L)
+        > (toRestore ? GIVES_WAY_TO_RESTORE_MILLIS : GIVES_WAY_TO_DEPLOY_MILLIS);
   }
 
   void beat(MapDraft draft, long beatMillis) {

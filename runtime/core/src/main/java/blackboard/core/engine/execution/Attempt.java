@@ -168,6 +168,12 @@ final class Attempt implements Out {
     return true;
   }
 
+  /** Such a task waits as if its guard had said no, since a pause only delays. */
+  boolean takesPausedTrigger() {
+    return !plan.pausedTriggers.isEmpty()
+        && taken.stream().anyMatch(it -> plan.isOwedToPausedRule(it.parcel()));
+  }
+
   /** The one access to a key of a table, however many templates name it. */
   TableAccess table(TupleType type, int need) {
     long high = needs.high(need);

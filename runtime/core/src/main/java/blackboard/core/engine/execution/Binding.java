@@ -63,7 +63,7 @@ final class Binding {
     read = List.of();
     missingInput = GUARD;
     wentBack = false;
-    return bindFrom(0, 0);
+    return bindFrom(0, 0) && !attempt.takesPausedTrigger();
   }
 
   Object trigger() {

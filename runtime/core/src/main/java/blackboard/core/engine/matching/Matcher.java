@@ -73,6 +73,7 @@ public final class Matcher {
 
   private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
   private @Nullable Row rebuildFrom;
+  private boolean rebuildsAfterPause;
 
   /**
    * While false, an older revision's tasks may run elsewhere, and borrow what this one never lends.
@@ -358,6 +359,7 @@ public final class Matcher {
     if (ended) {
       toRebuild.remove();
     }
+    rebuildsAfterPause = !context.pausedBefore.isEmpty();
     for (Row row : rows) {
       Parcel stored = Parcel.of(role.type().id(), row);
       if (Tuples.isAside(store, stored.type(), row.high(), row.low(), row.row())) {
@@ -366,6 +368,7 @@ public final class Matcher {
         schedule(role, stored);
       }
     }
+    rebuildsAfterPause = false;
   }
 
   /** Whether a task still describes its trigger, which a merge may have changed. Runs user code. */
@@ -467,9 +470,17 @@ public final class Matcher {
     if (rule.looksAtTrigger() && !rank(task, parcel.bytes(), arrivedMillis)) {
       return null;
     }
-    task.age = rule.trigger().merge() == null ? row : context.nextNumber;
+    task.age = rule.trigger().merge() == null && !yields(rule) ? row : context.nextNumber;
     agenda.addNew(task);
     return task;
+  }
+
+  /**
+   * A timer that may have waited for a pause to end goes behind the stored triggers, or it would
+   * take those of the resumed rule after all.
+   */
+  private boolean yields(RuleDef rule) {
+    return rebuildsAfterPause && rule.isTimed() && plan.takesTriggersOf(context.pausedBefore, rule);
   }
 
   /**

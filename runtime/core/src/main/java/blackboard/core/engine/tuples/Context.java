@@ -5,6 +5,7 @@ import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.TraceEvent;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 
@@ -54,6 +55,9 @@ public final class Context {
 
   /** Whether the engine's revision has all its rules paused, as a restore left them. */
   public boolean isPausedByRestore;
+
+  /** The rules that were paused in this leader's previous engine. */
+  public List<String> pausedBefore = List.of();
 
   /** Revisions from this one on are not known to differ in where a tuple belongs. */
   public int keysRevision;
