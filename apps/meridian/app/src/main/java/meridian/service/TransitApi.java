@@ -110,7 +110,10 @@ final class TransitApi implements AutoCloseable {
           CompletableFuture<?> ready = traffic;
           long bytes =
               (isLarge ? LongJobs.JOB_BYTES : 0)
-                  + BERTH_BYTES * link.latest().map(it -> it.network.berths.count()).orElse(0);
+                  + BERTH_BYTES
+                      * link.latest()
+                          .map(it -> it.network.berths.count() + it.network.seats.count())
+                          .orElse(0);
           if (bytes > FEW_BYTES) {
             ready = ready.thenCompose(_ -> call.reserve(bytes, LongJobs.PATIENCE));
           }

@@ -17,6 +17,9 @@ public record Timetable(
     List<Entry.Trip> trips,
     List<Entry.Transfer> transfers) {
 
+  /** The seconds of an assured transfer in which the rider stays in the vehicle. */
+  public static final int IN_SEAT = -2;
+
   public static Timetable of(String name, ZoneId zone, List<Entry> entries) {
     return new Timetable(
         name,

@@ -35,8 +35,9 @@ class RandomJourneysTest {
     try (var rig = new FeedRig(Embedded.start())) {
       var client = new TransitClient(rig.serve(_ -> {}).url());
       var loader = new TimetableLoader(rig.node.client(), FeedRig.SPACE, _ -> {});
-      for (int seed = 0; seed < Integer.getInteger("towns", 8); seed++) {
+      for (int seed = 0; seed < Integer.getInteger("towns", 12); seed++) {
         var town = new RandomTimetable(seed);
+        if (seed >= 8) town.addSequels();
         var random = new Random(seed);
         var vehicles = new Vehicles(town, random);
         GtfsFeed feed = GtfsFeed.read("town", town.text.zip(folder.resolve("town.zip")));

@@ -117,6 +117,48 @@ class TransitTest {
                 .setDelay(60 * minutes));
   }
 
+  /** The bus ends at B and goes on as the train, which alone serves D. */
+  private static FeedText throughTrain(String doors) {
+    return FeedText.small()
+        .add("stops.txt", "B2,Bridge 2,52.0101,13")
+        .without("stop_times.txt")
+        .add(
+            "stop_times.txt",
+            "trip_id,arrival_time,departure_time,stop_id,stop_sequence,pickup_type,drop_off_type",
+            "bus,8:00:00,8:00:00,A,1",
+            "bus,8:10:00,8:10:00,B,2," + doors,
+            "train,8:10:00,8:10:00,B,1," + doors,
+            "train,8:25:00,8:25:00,D,2")
+        .add("transfers.txt", "from_trip_id,to_trip_id,transfer_type", "bus,train,4");
+  }
+
+  @Test
+  void aRiderStaysSeatedWhereNobodyGetsOnOrOff() {
+    load("town", throughTrain("1,1"), false);
+    String through = "bus 08:00-08:10, train 08:10-08:25";
+    assertThat(journeys(A_TO_D)).containsExactly(through);
+    assertThat(journeys("/v1/journeys?from_stop=A&to_stop=D&arrive_by=2026-06-01T07:00:00Z"))
+        .containsExactly(through);
+    assertThat(journeys("/v1/journeys?from_stop=A&to_stop=B" + MORNING)).isEmpty();
+    assertThat(journeys("/v1/journeys?from_stop=B&to_stop=D" + MORNING)).isEmpty();
+  }
+
+  @Test
+  void aRiderStaysSeatedAtAnotherPlatform() {
+    load("town", throughTrain("0,0"), false);
+    FeedMessage.Builder message = message(true);
+    for (String trip : List.of("bus", "train")) {
+      TripUpdate.Builder update = message.addEntityBuilder().setId(trip).getTripUpdateBuilder();
+      update.getTripBuilder().setTripId(trip);
+      var call = update.addStopTimeUpdateBuilder().setStopSequence(trip.equals("bus") ? 2 : 1);
+      call.getArrivalBuilder().setDelay(0);
+      call.getStopTimePropertiesBuilder().setAssignedStopId("B2");
+    }
+    assertThat(ok(client.post("feed=a", message.build().toByteArray())).path("rejected")).isEmpty();
+    assertThat(client.get(A_TO_D).body()).contains("B2");
+    assertThat(journeys(A_TO_D)).containsExactly("bus 08:00-08:10, train 08:10-08:25");
+  }
+
   @Test
   void aDelayBreaksAConnectionUntilItExpires() throws InterruptedException {
     assertThat(client.get(A_TO_D).body()).contains("not_loaded", "--gtfs");

@@ -32,6 +32,7 @@ public final class JourneyCheck {
 
   private final RandomTimetable town;
   private final List<Vehicle> vehicles;
+  private final Vehicles fleet;
   private final int from;
   private final int to;
   private final boolean forward;
@@ -43,6 +44,7 @@ public final class JourneyCheck {
   public JourneyCheck(RandomTimetable town, Vehicles vehicles, Random random) {
     this.town = town;
     this.vehicles = vehicles.now();
+    fleet = vehicles;
     int count = town.stops.size();
     from = random.nextInt(count);
     to = random.nextInt(count);
@@ -145,17 +147,33 @@ public final class JourneyCheck {
     long best = Math.min(WITHIN + 1, walk(from, to));
     if (best <= WITHIN) found.add(new Best(0, instant + sign * best));
     List<Event> left = List.of();
+    List<Event> ended = List.of();
     for (int rides = 1; rides <= mostRides; rides++) {
       List<Event> next = new ArrayList<>();
+      List<Event> ending = new ArrayList<>();
       long before = best;
       for (Vehicle vehicle : vehicles) {
         boolean aboard = false;
+        int passed = 0;
         for (Halt halt : forward ? vehicle.halts() : vehicle.halts().reversed()) {
+          passed++;
           long in = sign * ((forward ? halt.arrival() : halt.departure()) - instant);
           long out = sign * ((forward ? halt.departure() : halt.arrival()) - instant);
           if (aboard && in <= WITHIN && (forward ? halt.alights() : halt.boards())) {
             next.add(new Event(vehicle, halt.stop(), in));
             best = Math.min(best, in + lastWalks[halt.stop()]);
+          }
+          if (aboard && passed == vehicle.halts().size()) {
+            ending.add(new Event(vehicle, halt.stop(), in));
+          }
+          if (passed == 1) {
+            aboard =
+                ended.stream()
+                    .anyMatch(it ->
+                        it.time() <= out
+                            && (forward
+                                ? fleet.goesOnAs(it.vehicle(), vehicle)
+                                : fleet.goesOnAs(vehicle, it.vehicle())));
           }
           if (!aboard && out >= 0 && out <= WITHIN && (forward ? halt.boards() : halt.alights())) {
             aboard =
@@ -175,7 +193,8 @@ public final class JourneyCheck {
         if (rides == 1) found.clear();
         found.add(new Best(rides - 1, instant + sign * best));
       }
-      if (next.size() == left.size()) break;
+      if (next.size() == left.size() && ending.size() == ended.size()) break;
+      ended = ending;
       left = next;
     }
     return found;
@@ -218,16 +237,18 @@ public final class JourneyCheck {
     assertThat(now).isEqualTo(time(journey, "arrival"));
   }
 
-  private static boolean makes(Vehicle vehicle, JsonNode leg) {
+  private boolean makes(Vehicle vehicle, JsonNode leg) {
+    boolean comesSeated = town.sequels.stream().anyMatch(it -> it.second() == vehicle.trip());
+    boolean staysSeated = town.sequels.stream().anyMatch(it -> it.first() == vehicle.trip());
     return vehicle.id().equals(leg.path("trip").asString())
         && vehicle.halts().stream()
             .dropWhile(it ->
-                !it.boards()
+                !(it.boards() || (comesSeated && it.equals(vehicle.halts().getFirst())))
                     || it.stop() != stop(leg, "from_stop")
                     || it.departure() != time(leg, "departure"))
             .skip(1)
             .anyMatch(it ->
-                it.alights()
+                (it.alights() || (staysSeated && it.equals(vehicle.halts().getLast())))
                     && it.stop() == stop(leg, "to_stop")
                     && it.arrival() == time(leg, "arrival"));
   }

@@ -38,11 +38,15 @@ public final class RandomTimetable {
       int type,
       int seconds) {}
 
+  /** One vehicle makes both trips, the second on a service day that is so many days later. */
+  record Sequel(int first, int second, int days) {}
+
   final ZoneId zone;
   final LocalDate firstDay;
   final List<Stop> stops = new ArrayList<>();
   final List<Trip> trips = new ArrayList<>();
   final List<Rule> rules = new ArrayList<>();
+  final List<Sequel> sequels = new ArrayList<>();
   final List<Set<LocalDate>> services = new ArrayList<>();
   public final FeedText text = new FeedText();
   private final Random random;
@@ -185,6 +189,20 @@ public final class RandomTimetable {
           id("t", rule.toTrip()),
           type,
           type == 2 ? rule.seconds() : "");
+    }
+  }
+
+  /** Lets riders stay seated between some trips of which one begins soon after the other ends. */
+  public void addSequels() {
+    List<Trip> single = trips.stream().filter(it -> it.starts().size() == 1).toList();
+    for (Trip first : single) {
+      int end = first.starts().getFirst() + first.calls().getLast().arrival();
+      for (Trip second : single) {
+        int gap = second.starts().getFirst() - end;
+        if (Math.floorMod(gap, 86_400) > 1800 || random.nextInt(3) > 0) continue;
+        sequels.add(new Sequel(first.number(), second.number(), -Math.floorDiv(gap, 86_400)));
+        line("transfers.txt", ",,,", "t" + first.number(), "t" + second.number(), 4, "");
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import meridian.graph.Earth;
 import meridian.transit.RandomTimetable.Trip;
 
 /** What really runs in a random timetable. It makes things happen, and reports them as feeds do. */
@@ -59,6 +60,30 @@ public final class Vehicles {
         }
       }
     }
+  }
+
+  /** Whether one vehicle makes both, as the feed says, and neither has been sent elsewhere. */
+  boolean goesOnAs(Vehicle first, Vehicle second) {
+    return timetable.sequels.stream()
+        .anyMatch(it ->
+            it.first() == first.trip()
+                && it.second() == second.trip()
+                && plan(first).day().plusDays(it.days()).equals(plan(second).day())
+                && isOnePlace(first.halts().getLast(), plan(first).vehicle().halts().getLast())
+                && isOnePlace(
+                    second.halts().getFirst(), plan(second).vehicle().halts().getFirst()));
+  }
+
+  private Planned plan(Vehicle vehicle) {
+    return planned.get(Integer.parseInt(vehicle.key().substring(1)));
+  }
+
+  private boolean isOnePlace(Halt halt, Halt otherHalt) {
+    var one = timetable.stops.get(halt.stop());
+    var other = timetable.stops.get(otherHalt.stop());
+    return (one.station() != ANY && one.station() == other.station())
+        || Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude())
+            < 200.5;
   }
 
   List<Vehicle> now() {
@@ -127,7 +152,7 @@ public final class Vehicles {
             name,
             name,
             old.route(),
-            old.trip(),
+            ANY,
             old.halts().stream().map(it -> late(it, it.stop(), 420, true)).toList());
       }
       default -> new Vehicle(old.key(), old.id(), old.route(), old.trip(), delayed(old, update));

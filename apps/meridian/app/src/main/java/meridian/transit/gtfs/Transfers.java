@@ -9,6 +9,7 @@ import meridian.rules.transit.Entry;
 import meridian.rules.transit.Entry.Transfer.Kind;
 import meridian.rules.transit.Entry.Transfer.Side;
 import meridian.transit.ServiceDays;
+import meridian.transit.Timetable;
 
 /** Reads transfers.txt. Feeds often keep rules for what no longer runs, which do no harm. */
 final class Transfers {
@@ -33,7 +34,10 @@ final class Transfers {
         row -> {
           int type = row.numberOr(0, "transfer_type", NOT_IN_SEAT);
           if (type == NOT_IN_SEAT) return;
-          int seconds = row.numberOr(NONE, "min_transfer_time", ServiceDays.DAY_SECONDS);
+          int seconds =
+              type == IN_SEAT
+                  ? Timetable.IN_SEAT
+                  : row.numberOr(NONE, "min_transfer_time", ServiceDays.DAY_SECONDS);
           Optional<Side> from = side(row, "from", type == IN_SEAT);
           Optional<Side> to = side(row, "to", type == IN_SEAT);
           if (from.isEmpty() || to.isEmpty()) {

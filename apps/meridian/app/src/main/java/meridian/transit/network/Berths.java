@@ -42,6 +42,7 @@ public final class Berths {
     stopCount = stops.count();
     for (Part part : parts) {
       part.timetable.transfers().stream()
+          .filter(rule -> !Seats.joinsEnds(rule, part, stops))
           .sorted(Comparator.comparingInt(rule -> -specificity(rule, part)))
           .forEach(rule -> add(rule, part));
     }

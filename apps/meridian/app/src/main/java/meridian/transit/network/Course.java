@@ -8,9 +8,9 @@ import meridian.rules.transit.Entry;
  *
  * @param starts those of the runs, side by side, since a search among the runs waits for memory
  */
-public record Course(Part part, int[] berths, Run[] planned, int[] starts) {
-  Course(Part part, int[] berths, Run[] planned) {
-    this(part, berths, planned, Arrays.stream(planned).mapToInt(Run::start).toArray());
+public record Course(Part part, int[] berths, Seats.Ends seats, Run[] planned, int[] starts) {
+  Course(Part part, int[] berths, Seats.Ends seats, Run[] planned) {
+    this(part, berths, seats, planned, Arrays.stream(planned).mapToInt(Run::start).toArray());
   }
 
   /** The place of a trip's run that starts then, or -1. */

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Some timetables as one whole, as they are planned. Any thread may read it. */
 public final class Network {
+  /** Some feeds have no stations, so stops this close count as platforms of one. */
+  private static final int PLATFORMS_METRES = 200;
+
   public final List<Part> parts = new ArrayList<>();
   public final Stops stops;
   public final Berths berths;
+  public final Seats seats;
   public final Links links;
   final List<Schedule> schedules = new ArrayList<>();
   final Visits visits;
@@ -36,6 +40,7 @@ public final class Network {
     }
     stops = new Stops(parts);
     berths = new Berths(parts, stops);
+    seats = new Seats(parts, stops);
     links = new Links(stops, berths, this.spares);
     parts.forEach(this::addCourses);
     visits = new Visits(schedules, 0);
@@ -57,11 +62,32 @@ public final class Network {
     return isServed || all.size() == 1 ? all : all.stream().filter(it -> it != stop).toList();
   }
 
+  /** A trip that takes another way goes on as the next only where it still ends as planned. */
+  Seats.Ends seatsOfReplacement(Part part, int trip, int[] calls) {
+    if (trip == Entry.NONE) return Seats.Ends.NEITHER;
+    Course plan = schedules.get(part.courses[trip]).course;
+    int[] planned = plan.berths();
+    return new Seats.Ends(
+        isOnePlace(planned[0], calls[0]) ? plan.seats().first() : Entry.NONE,
+        isOnePlace(planned[planned.length - 1], calls[calls.length - 1])
+            ? plan.seats().last()
+            : Entry.NONE);
+  }
+
+  private boolean isOnePlace(int berth, int otherBerth) {
+    int one = berths.stop(berth);
+    int other = berths.stop(otherBerth);
+    return stops.station(one) == stops.station(other)
+        || stops.position(one).metresTo(stops.position(other)) <= PLATFORMS_METRES;
+  }
+
+  private record Calls(IntBuffer berths, Seats.Ends seats) {}
+
   private record Draft(int number, List<Run> runs) {}
 
   private void addCourses(Part part) {
     Timetable timetable = part.timetable;
-    Map<IntBuffer, Draft> drafts = new LinkedHashMap<>();
+    Map<Calls, Draft> drafts = new LinkedHashMap<>();
     for (int number = 0; number < timetable.trips().size(); number++) {
       Entry.Trip trip = timetable.trips().get(number);
       Entry.Pattern pattern = timetable.patterns().get(trip.pattern());
@@ -71,7 +97,7 @@ public final class Network {
       }
       Draft draft =
           drafts.computeIfAbsent(
-              IntBuffer.wrap(calls),
+              new Calls(IntBuffer.wrap(calls), seats.of(part, number)),
               _ -> new Draft(schedules.size() + drafts.size(), new ArrayList<>()));
       part.courses[number] = draft.number();
       int[] times = timetable.timings().get(trip.timing()).times();
@@ -83,7 +109,9 @@ public final class Network {
       draft.runs().sort(Comparator.comparingInt(Run::start));
       schedules.add(
           Schedule.planned(
-              new Course(part, calls.array(), draft.runs().toArray(Run[]::new)), spares));
+              new Course(
+                  part, calls.berths().array(), calls.seats(), draft.runs().toArray(Run[]::new)),
+              spares));
     });
   }
 }

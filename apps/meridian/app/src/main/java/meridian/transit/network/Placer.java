@@ -118,7 +118,14 @@ final class Placer {
     if (report.kind() == Kind.REROUTED) return ofOwnCalls(subject, day, plan.trip(), number);
 
     byte[] doors = pattern.doors();
-    int[] berths = course.berths();
+    // A copy is another vehicle, which no rule for the original names.
+    int named = isCopy ? NONE : number;
+    int[] berths =
+        isCopy
+            ? Arrays.stream(pattern.stops())
+                .map(it -> network.berths.of(part.firstStop + it, trip.route(), NONE))
+                .toArray()
+            : course.berths();
     for (int i = 0; i < calls.length; i++) {
       Call call = calls[i];
       if (call == null) continue;
@@ -127,7 +134,7 @@ final class Placer {
         doors[i] = 0;
       } else if (!stopId(call).isEmpty() && stop(call) != network.berths.stop(berths[i])) {
         berths = berths == course.berths() ? berths.clone() : berths;
-        berths[i] = network.berths.of(stop(call), trip.route(), number);
+        berths[i] = network.berths.of(stop(call), trip.route(), named);
       }
     }
     long dayStart = ServiceDays.start(day, part.timetable.zone());
@@ -138,7 +145,7 @@ final class Placer {
         subject,
         day,
         plan.reported(times, doors),
-        keepsCourse ? null : new Course(part, berths, new Run[0]));
+        keepsCourse ? null : new Course(part, berths, network.seats.of(part, named), new Run[0]));
   }
 
   private static Entry.Trip unlisted(String id, String headsign, int route) {
@@ -290,6 +297,6 @@ final class Placer {
         subject,
         day,
         Run.of(trip, 0, times, doors, true),
-        new Course(part, berths, new Run[0]));
+        new Course(part, berths, network.seatsOfReplacement(part, number, berths), new Run[0]));
   }
 }

@@ -76,7 +76,7 @@ public final class Planner {
     }
     // A goal that nothing serves would have the search go through the whole network.
     long latest = forward ? instant + bound : instant - bound;
-    if (new Rounds(live, terms, !forward, latest, goal, bound + 1).next().isEmpty()) return found;
+    if (!new Rounds(live, terms, !forward, latest, goal, bound + 1).canRide()) return found;
 
     var rounds = new Rounds(live, terms, forward, instant, forward ? from : to, bound);
     for (Finish finish : finishes(rounds, goal, bound, terms.mostChanges() + 1)) {

@@ -18,6 +18,7 @@ import meridian.transit.network.Course;
 import meridian.transit.network.Live;
 import meridian.transit.network.Run;
 import meridian.transit.network.Schedule;
+import meridian.transit.network.Seats;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ final class Rounds {
     }
   }
 
-  /** What is known of a berth. A walk may not follow a walk, so it has two times. */
+  /** What is known of a berth or seat. A walk may not follow a walk, so it has two times. */
   private static final class Mark {
     int arrived = Integer.MAX_VALUE;
     int arrivedRound = -1;
@@ -57,7 +58,19 @@ final class Rounds {
     int ready = Integer.MAX_VALUE;
     int readyRound = -1;
     @Nullable Hop readyAfter;
+
+    /** Returns whether this is the round's first arrival. */
+    boolean arrive(Hop hop, int round) {
+      boolean isFirst = arrivedRound != round;
+      arrived = hop.time();
+      arrivedRound = round;
+      arrival = hop;
+      return isFirst;
+    }
   }
+
+  /** A seat in the vehicle of one service day, which is of no use for that of another. */
+  private record Seat(int number, int day) {}
 
   private final Live live;
   private final Berths berths;
@@ -67,6 +80,8 @@ final class Rounds {
   private final @Nullable Mark[] @Nullable [] marks;
   private final IntArrayList readied = new IntArrayList();
   private final List<Mark> arrivals = new ArrayList<>();
+  private final Map<Seat, Mark> seatMarks = new HashMap<>();
+  private final List<Seat> seated = new ArrayList<>();
   private final Map<ZoneId, Integer> offsets = new HashMap<>();
   private int round;
 
@@ -110,6 +125,11 @@ final class Rounds {
         || opposite.mark(berth).ready <= Math.abs(origin - opposite.origin) - time;
   }
 
+  /** Takes one more ride, and tells whether it leads anywhere, if only into another trip. */
+  boolean canRide() {
+    return !next().isEmpty() || !seated.isEmpty();
+  }
+
   void lowerBound(int time) {
     bound = Math.min(bound, time);
   }
@@ -124,6 +144,8 @@ final class Rounds {
       }
     }
     arrivals.clear();
+    seated.forEach(this::staySeated);
+    seated.clear();
     var firstCalls = new IntIntHashMap();
     for (var berth : readied) {
       enqueue(live.plannedVisits(berth.value), firstCalls);
@@ -146,14 +168,29 @@ final class Rounds {
     }
   }
 
+  private void staySeated(Seat seat) {
+    Hop hop = Objects.requireNonNull(mark(seat).arrival);
+    if (hop.time() >= bound) return;
+    for (Seats.Sequel sequel : live.network.seats.sequels(seat.number())) {
+      Mark mark = mark(new Seat(sequel.seat(), seat.day() + sequel.days()));
+      ready(sequel.seat(), mark, hop.time(), hop);
+    }
+  }
+
   private void ready(int berth, int time, @Nullable Hop after) {
-    if (time >= bound) return;
-    Mark mark = mark(berth);
+    if (time < bound) ready(berth, mark(berth), time, after);
+  }
+
+  private void ready(int berthOrSeat, Mark mark, int time, @Nullable Hop after) {
     if (time >= mark.ready) return;
-    if (mark.readyRound != round) readied.add(berth);
+    if (mark.readyRound != round) readied.add(berthOrSeat);
     mark.ready = time;
     mark.readyRound = round;
     mark.readyAfter = after;
+  }
+
+  private Mark mark(Seat seat) {
+    return seatMarks.computeIfAbsent(seat, _ -> new Mark());
   }
 
   private Mark mark(int berth) {
@@ -184,15 +221,16 @@ final class Rounds {
         Math.floorDiv(
             to + offset - schedule.earliest + CLOCK_CHANGE_SECONDS, ServiceDays.DAY_SECONDS);
     for (long i = 0; i <= lastDay - firstDay; i++) {
-      for (Convoy convoy : schedule.on((int) (forward ? firstDay + i : lastDay - i))) {
+      int day = (int) (forward ? firstDay + i : lastDay - i);
+      for (Convoy convoy : schedule.on(day)) {
         if (convoy.latest() >= from && convoy.earliest() <= to) {
-          scan(schedule.course, convoy, firstCall);
+          scan(schedule.course, convoy, day, firstCall);
         }
       }
     }
   }
 
-  private void scan(Course course, Convoy convoy, int firstCall) {
+  private void scan(Course course, Convoy convoy, int day, int firstCall) {
     int[] calls = course.berths();
     Run[] runs = convoy.runs();
     int sign = forward ? 1 : -1;
@@ -203,17 +241,36 @@ final class Rounds {
     Run aboard = null;
     Mark entry = null;
     int enter = 0;
+    int lastCall = forward ? calls.length - 1 : 0;
+    int enterSeat = forward ? course.seats().first() : course.seats().last();
+    int leaveSeat = forward ? course.seats().last() : course.seats().first();
+    if (enterSeat != Entry.NONE && firstCall == calls.length - 1 - lastCall) {
+      entry = seatMarks.get(new Seat(enterSeat, day));
+      if (entry != null && entry.readyRound == round - 1) {
+        int event = forward ? 1 : 2 * firstCall;
+        rank = firstToCatch(runs, rank, event, sign * entry.ready - shift);
+        if (rank < runs.length) aboard = ranked(runs, rank);
+        enter = firstCall;
+      }
+    }
     for (int call = firstCall; call >= 0 && call < calls.length; call += sign) {
       Mark mark = mark(calls[call]);
       int leaveEvent = forward ? 2 * call : 2 * call + 1;
-      if (aboard != null && entry != null && (convoy.doors()[call] & leaveDoor) != 0) {
+      if (aboard != null && entry != null && call != enter) {
         int time = sign * (shift + aboard.time(leaveEvent));
-        if (time < mark.arrived && time < bound && canMeet(calls[call], time)) {
-          if (mark.arrivedRound != round) arrivals.add(mark);
-          mark.arrived = time;
-          mark.arrivedRound = round;
-          mark.arrival =
+        if ((convoy.doors()[call] & leaveDoor) != 0
+            && time < mark.arrived
+            && time < bound
+            && canMeet(calls[call], time)) {
+          var hop =
               new Hop(entry.readyAfter, entry.ready, course, convoy, aboard, enter, call, time);
+          if (mark.arrive(hop, round)) arrivals.add(mark);
+        }
+        if (call == lastCall && leaveSeat != Entry.NONE && time < bound) {
+          var seat = new Seat(leaveSeat, day);
+          var hop =
+              new Hop(entry.readyAfter, entry.ready, course, convoy, aboard, enter, call, time);
+          if (time < mark(seat).arrived && mark(seat).arrive(hop, round)) seated.add(seat);
         }
       }
       if (mark.readyRound == round - 1 && (convoy.doors()[call] & enterDoor) != 0) {
