@@ -813,7 +813,7 @@ components:
         route: { type: string }
         route_name: { type: string }
         route_type: { type: integer }
-        headsign: { type: string }
+        headsign: { type: string, description: What the vehicle shows where the ride begins. }
         geometry: { type: array, items: { type: array, items: { type: number } } }
     Incident:
       type: object

@@ -118,7 +118,10 @@ final class JourneyReply {
       fields.put("route_name", route.name());
       fields.put("route_type", route.type());
     }
-    if (!run.trip().headsign().isEmpty()) fields.put("headsign", run.trip().headsign());
+    // A run without a plan has calls of its own, to which the pattern's signs do not belong.
+    String sign = plan == null ? "" : timetable.signs().get(run.trip().pattern()).at(ride.board());
+    if (sign.isEmpty()) sign = run.trip().headsign();
+    if (!sign.isEmpty()) fields.put("headsign", sign);
   }
 
   private String time(long second, Spot where) {

@@ -2,10 +2,11 @@ package meridian.transit;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.rules.transit.Entry;
 
-/** One feed's plan. */
+/** One feed's plan. Each pattern's signs have the pattern's place. */
 public record Timetable(
     String name,
     ZoneId zone,
@@ -13,6 +14,7 @@ public record Timetable(
     List<Entry.Route> routes,
     List<Entry.Calendar> calendars,
     List<Entry.Pattern> patterns,
+    List<Signs> signs,
     List<Entry.Timing> timings,
     List<Entry.Trip> trips,
     List<Entry.Transfer> transfers) {
@@ -21,13 +23,15 @@ public record Timetable(
   public static final int IN_SEAT = -2;
 
   public static Timetable of(String name, ZoneId zone, List<Entry> entries) {
+    List<Entry.Pattern> stored = only(Entry.Pattern.class, entries);
     return new Timetable(
         name,
         zone,
         only(Entry.Stop.class, entries),
         only(Entry.Route.class, entries),
         only(Entry.Calendar.class, entries),
-        only(Entry.Pattern.class, entries),
+        stored.stream().map(Signs::takenFrom).toList(),
+        stored.stream().map(Signs::in).toList(),
         only(Entry.Timing.class, entries),
         only(Entry.Trip.class, entries),
         only(Entry.Transfer.class, entries));
@@ -38,7 +42,11 @@ public record Timetable(
   }
 
   public List<Entry> entries() {
-    return Stream.of(stops, routes, calendars, patterns, timings, trips, transfers)
+    List<Entry.Pattern> stored =
+        IntStream.range(0, patterns.size())
+            .mapToObj(i -> signs.get(i).addedTo(patterns.get(i)))
+            .toList();
+    return Stream.of(stops, routes, calendars, stored, timings, trips, transfers)
         .<Entry>flatMap(List::stream)
         .toList();
   }

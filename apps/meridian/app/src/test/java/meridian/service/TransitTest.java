@@ -117,6 +117,45 @@ class TransitTest {
                 .setDelay(60 * minutes));
   }
 
+  @Test
+  void aRideHasTheSignThatItsVehicleShowsWhereItBegins() {
+    load(
+        "town",
+        FeedText.small()
+            .replace("trips.txt", "trip_id", "trip_id,trip_headsign")
+            .replace("trips.txt", "bus", "bus,Docks")
+            .replace("stop_times.txt", "stop_sequence", "stop_sequence,stop_headsign")
+            .replace("stop_times.txt", "B,2", "B,2,\"Château, then Docks\"")
+            .replace("stop_times.txt", "B,10", "B,10,Express"),
+        false);
+    assertThat(signs("A", "C")).containsExactly("Docks");
+    assertThat(signs("B", "C")).containsExactly("Château, then Docks");
+    assertThat(signs("C", "D")).containsExactly("Docks");
+    assertThat(signs("B", "D")).containsExactly("Express");
+    ok(client.post("feed=a", busLate(3)));
+    assertThat(signs("B", "C")).containsExactly("Château, then Docks");
+    byte[] earlierCopy =
+        update(
+            "train",
+            it -> {
+              it.getTripBuilder()
+                  .setScheduleRelationship(TripDescriptor.ScheduleRelationship.DUPLICATED);
+              it.getTripPropertiesBuilder()
+                  .setTripId("extra")
+                  .setStartDate("20260601")
+                  .setStartTime("08:00:00");
+            });
+    ok(client.post("feed=a", earlierCopy));
+    assertThat(journeys("/v1/journeys?from_stop=B&to_stop=D" + MORNING))
+        .containsExactly("extra 08:00-08:10");
+    assertThat(signs("B", "D")).containsExactly("Express");
+  }
+
+  private List<String> signs(String from, String to) {
+    return ok(client.get("/v1/journeys?from_stop=" + from + "&to_stop=" + to + MORNING))
+        .findValuesAsString("headsign");
+  }
+
   /** The bus ends at B and goes on as the train, which alone serves D. */
   private static FeedText throughTrain(String doors) {
     return FeedText.small()

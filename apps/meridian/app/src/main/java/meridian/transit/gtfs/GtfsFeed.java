@@ -45,6 +45,7 @@ public record GtfsFeed(Timetable timetable, String digest, List<String> remarks)
               routes,
               calendars.all(),
               trips.patterns,
+              trips.signs,
               trips.timings,
               trips.all,
               transfers.all);

@@ -6,10 +6,12 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.graph.Earth;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
 import meridian.transit.ServiceDays;
+import meridian.transit.Signs;
 
 /** One trip's lines of stop_times.txt, which may come in any order, and may leave times blank. */
 final class TripCalls {
@@ -19,7 +21,7 @@ final class TripCalls {
   private static final int STOP = 1;
   private static final int ARRIVAL = 2;
   private static final int DEPARTURE = 3;
-  private static final int DOORS = 4;
+  private static final int DOORS_AND_SIGN = 4;
   private static final int DISTANCE = 5;
   private static final int LINE = 6;
   private static final int WIDTH = 7;
@@ -42,7 +44,7 @@ final class TripCalls {
 
   private int[] order = {};
 
-  void add(Row row, int stop) {
+  void add(Row row, int stop, int sign) {
     int arrival = row.timeOrNone("arrival_time");
     int departure = row.timeOrNone("departure_time");
     int doors =
@@ -54,7 +56,7 @@ final class TripCalls {
         stop,
         arrival == NONE ? departure : arrival,
         departure == NONE ? arrival : departure,
-        doors,
+        doors | sign << Byte.SIZE,
         Float.floatToIntBits(
             distance.isEmpty()
                 ? Float.NaN
@@ -84,9 +86,17 @@ final class TripCalls {
     for (int call = 0; call < size(); call++) {
       pattern.stops()[call] = get(call, STOP);
       pattern.sequences()[call] = get(call, SEQUENCE);
-      pattern.doors()[call] = (byte) get(call, DOORS);
+      pattern.doors()[call] = (byte) get(call, DOORS_AND_SIGN);
     }
     return pattern;
+  }
+
+  /** Takes the texts that the calls' signs number. It comes after {@link #pattern}. */
+  Signs signs(List<String> texts) {
+    return Signs.of(
+        IntStream.range(0, size())
+            .mapToObj(call -> texts.get(get(call, DOORS_AND_SIGN) >>> Byte.SIZE))
+            .toList());
   }
 
   private void dropRepeats(FeedFiles files) {

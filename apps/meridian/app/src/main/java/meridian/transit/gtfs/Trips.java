@@ -12,6 +12,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
 import meridian.transit.ServiceDays;
+import meridian.transit.Signs;
 import org.jspecify.annotations.Nullable;
 
 /** Reads trips.txt, stop_times.txt and frequencies.txt. Trips share what they have in common. */
@@ -33,6 +34,7 @@ final class Trips {
 
   final List<Entry.Trip> all = new ArrayList<>();
   final List<Entry.Pattern> patterns = new ArrayList<>();
+  final List<Signs> signs = new ArrayList<>();
   final List<Entry.Timing> timings = new ArrayList<>();
 
   private final FeedFiles files;
@@ -42,6 +44,8 @@ final class Trips {
   private final Map<String, Integer> kept = new HashMap<>();
   private final Map<List<Object>, Integer> patternNumbers = new HashMap<>();
   private final Map<IntBuffer, Integer> timingNumbers = new HashMap<>();
+  private final Map<String, Integer> signNumbers = new HashMap<>();
+  private final List<String> signTexts = new ArrayList<>();
   private int repeatCount;
   private int badTimesCount;
   private TripCalls.@Nullable BadTimesException firstBadTimes;
@@ -97,7 +101,13 @@ final class Trips {
     if (stops.all.get(stop).isStation()) {
       files.remark(TripCalls.FILE, row.line(), "stop_id names a station, which is taken as a stop");
     }
-    trip.calls().add(row, stop);
+    String sign = row.text("stop_headsign");
+    trip.calls()
+        .add(
+            row,
+            stop,
+            signNumbers.computeIfAbsent(
+                sign.equals(trip.headsign()) ? "" : sign, text -> append(text, signTexts)));
   }
 
   private void addRepeats(Row row) {
@@ -136,11 +146,13 @@ final class Trips {
     int start = times[1];
     Arrays.setAll(times, i -> times[i] - start);
     boolean repeats = !draft.repeats().isEmpty();
+    Signs shown = draft.calls().signs(signTexts);
     List<Object> calls =
         List.of(
             IntBuffer.wrap(pattern.stops()),
             IntBuffer.wrap(pattern.sequences()),
-            ByteBuffer.wrap(pattern.doors()));
+            ByteBuffer.wrap(pattern.doors()),
+            shown);
     kept.put(draft.id(), all.size());
     all.add(
         new Entry.Trip(
@@ -149,7 +161,12 @@ final class Trips {
             draft.route(),
             draft.direction(),
             draft.calendar(),
-            patternNumbers.computeIfAbsent(calls, _ -> append(pattern, patterns)),
+            patternNumbers.computeIfAbsent(
+                calls,
+                _ -> {
+                  signs.add(shown);
+                  return append(pattern, patterns);
+                }),
             timingNumbers.computeIfAbsent(
                 IntBuffer.wrap(times), _ -> append(new Entry.Timing(times), timings)),
             repeats,

@@ -102,7 +102,7 @@ final class Placer {
         place != NONE
             ? course.planned()[place]
             : Run.of(
-                unlisted(id, trip.headsign(), trip.route()),
+                unlisted(id, trip.headsign(), trip.route(), trip.pattern()),
                 start,
                 part.timetable.timings().get(trip.timing()).times(),
                 pattern.doors(),
@@ -148,8 +148,8 @@ final class Placer {
         keepsCourse ? null : new Course(part, berths, network.seats.of(part, named), new Run[0]));
   }
 
-  private static Entry.Trip unlisted(String id, String headsign, int route) {
-    return new Entry.Trip(id, headsign, route, NONE, NONE, NONE, NONE, false, new int[0]);
+  private static Entry.Trip unlisted(String id, String headsign, int route, int pattern) {
+    return new Entry.Trip(id, headsign, route, NONE, NONE, pattern, NONE, false, new int[0]);
   }
 
   private static String stopId(Call call) {
@@ -269,7 +269,7 @@ final class Placer {
     return ofOwnCalls(
         unplanned(report.trip(), report.day().orElse(day), NONE),
         day,
-        unlisted(report.trip(), "", part.route(report.route())),
+        unlisted(report.trip(), "", part.route(report.route()), NONE),
         NONE);
   }
 

@@ -17,6 +17,7 @@ import meridian.heap.Sizes;
 import meridian.rules.transit.Edition;
 import meridian.rules.transit.Entry;
 import meridian.rules.transit.Page;
+import meridian.transit.Signs;
 import meridian.transit.Timetable;
 import meridian.transit.network.Part;
 import org.jspecify.annotations.Nullable;
@@ -137,11 +138,17 @@ final class EditionReader {
       case Entry.Timing it -> add(32 + Sizes.of(it.times()), 0);
       case Entry.Pattern it ->
           add(
-              48 + 2 * Sizes.of(it.stops()) + Sizes.ofArray(it.doors().length, 1),
+              56 + 2 * Sizes.of(it.stops()) + doorBytes(it),
               COURSE_BYTES + (long) CALL_BYTES * it.stops().length);
       case Entry.Transfer it -> add(96, RULE_BYTES + berthBytes(it.from()) + berthBytes(it.to()));
     }
     return entry;
+  }
+
+  /** Signs are copied out of the doors while the stored pattern is still held. */
+  private static long doorBytes(Entry.Pattern stored) {
+    long bytes = Sizes.ofArray(stored.doors().length, 1);
+    return Signs.bytesIn(stored) == 0 ? bytes : 2 * bytes + 64;
   }
 
   private void add(long forEntry, long forNetwork) {

@@ -22,6 +22,7 @@ import meridian.rules.transit.Page;
 import meridian.rules.transit.Shelf;
 import meridian.rules.transit.Shelving;
 import meridian.rules.transit.Transit;
+import meridian.transit.Signs;
 import meridian.transit.gtfs.GtfsFeed;
 
 /** Writes timetables beside those that are served, and then has one task switch to them. */
@@ -178,7 +179,8 @@ public final class TimetableLoader {
   private static int weight(Entry entry) {
     return 16
         + switch (entry) {
-          case Entry.Pattern pattern -> 2 * pattern.stops().length;
+          case Entry.Pattern pattern ->
+              2 * pattern.stops().length + Signs.bytesIn(pattern) / Integer.BYTES;
           case Entry.Timing timing -> timing.times().length;
           case Entry.Trip trip -> trip.starts().length + longText(trip.id(), trip.headsign());
           case Entry.Calendar days -> days.added().length + days.removed().length;
