@@ -9,7 +9,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 
 | Scripts | Cause, and an idea |
 |---|---|
-| The `truck-…`, `bike-…` and `walker-…` ones, `crossing-cuts-street-for-bikes`, `impassable-name-or-ref-ignored`, `path-behind-private-road-has-no-journeys` | Seven lookups each read tags in their own way, and `Conditions` takes every conditional tag for a timed one. One resolver should parse `key[:mode][:lanes][:direction][:conditional]` for a profile. `TurningPlaces` treats everybody as a car, and `Tile.isBarred` keeps journeys off private paths. |
+| `van-obeys-hgv-tags` | A profile that is like the truck inherits its access keys, whatever it weighs. |
 | `cancelled-extra-cancels-planned-trip`, `second-extra-run-erases-first`, `loop-report-lands-on-first-pass`, `new-trip-loses-scheduled-stops`, `live-pickup-rule-ignored`, `no-data-makes-late-bus-jump` | `Placer` guesses a report's run, and `Forecast` thins its calls out. Name the run by timetable, trip, day and start. Take its calls from the plan or the message, and lay times and doors over them. |
 | `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
 | The `forbidden-transfer-…` ones, `staying-seated-needs-open-doors`, `new-platform-ends-staying-seated` | A `Link` blurs walks, rules and staying seated. A rule should bind only a change between two rides, and staying seated should join run to run. |

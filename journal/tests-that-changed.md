@@ -216,28 +216,30 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 
 ## Changed for 0.8.0
 
-**No second reader has read these yet.** Each is as its author describes it. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
+Three testers, all models that had written none of the changes, read the differences. They ran none of the tests. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
 
-| Test | What changed |
-|---|---|
-| `AccessTest.aRevocationNamesASilentService…` | Its services take leases, since those without one were 0.6.0's. |
-| `StandbyAudit`, and the audit's verdict `standby` | Stricter: paused rules are no excuse, and a standby that had a state must not end by itself. The audit's change has not been run. |
-| `ContinuousBackupTest`, `DamagedIndexTest` | Helpers and the standby's cases moved to other classes, unchanged. |
-| `LevelGatesTest` | `HeldSpace` may compare levels, as `Restore` does. |
-| `HandoversTest.heldTuplesGoBackOnceAfterSuchACut`, `aTakeThatEndsAsUnknownGivesBackWhatItTook` | They expected a late return in its old place, and now the exact order of a new write. |
-| `LateReturnsAcrossDeploysTest.aMergedOneMergesThere` | The tuple now stays listed first, and then merges. |
-| `TuplesInDoubtTest.aWatchSeesAReturnedRow…` | It writes its event one run later. It still fails without the code that it guards. |
-| `JoinedRowsTest.aConfirmedWriteThatARuleHasMadeUnsoundIsParked` | It retried over a client's later write, which was a bug. A rule now makes that change. |
-| `RowExpiryTest.aRowThatCannotMoveStaysAndIsNamed` | Status no longer has the error, so it compares the whole line, the statistics and `explain`. |
-| `RowExpiryTest.aDeployAsksBeforeItRemovesStoredRows`, `FullSpaceTest`, two known issues' scripts | The simulator's deploys now consent to expiring rows, so the first passes the default itself. The others add an expiry on purpose, and consent. |
-| The simulator's checkers | The removal of a row that has a time, in a table that some revision lets expire, needs no taker. |
-| `RandomProgram` | A record gained a field, and one seed in 13 has a further space, so seeds tell other stories. |
-| `ProfilesTest.aRoadThatNoProfileHasLoses…` | A node moves 420 m and not 1,049 m, which now makes another road, as it always did for the car. |
-| `ProfilesTest.aRowWaitsUntil…`, `SharedFeedTest.race` | A release now moves side roads itself, so the first kills its loader at the switch, and the second races there. |
-| `FeedsFixtureTest.aCarTurnsRoundAtAClosureOnAMapOfAnyRelease` | The mark `LacksTurnarounds` now stays for the map of 0.5.0, and status must name it. |
-| `PushedChangesTest` | Its list of reads leaves out the pins of anchors, and releases of pins. |
-| `lagging-region-refuses-stale` | Its old case now races, so it pauses the service for 60 posts in place of 15. |
-| `SerialReplay`, `SendOrder.sentAgain` | After seed 476 failed: a late return takes the place of a new write in the order of gathering, as the product now has it. |
-| `Checkers.nothingIsLost` | After seed 1 failed: a row that may have expired no longer uses up the removal by key that accounts for another row. |
-| `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. |
-| `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. |
+| Test | What changed | Second reader |
+|---|---|---|
+| `AccessTest.aRevocationNamesASilentService…` | Its services take leases, since those without one were 0.6.0's. | As strict. |
+| `StandbyAudit`, and the audit's verdict `standby` | Paused rules are no excuse, and a standby that had a state must not end by itself. | Stricter. Nobody has run the audit's change. |
+| `ContinuousBackupTest`, `DamagedIndexTest` | Helpers and the standby's cases moved to other classes. | Unchanged. |
+| `LevelGatesTest`, `LevelAudit`, and the tests that moved from levels 6 and 7 to 7 and 8 | `HeldSpace` may compare levels, as `Restore` does. The audit allows eight more rows of 0.7.0's. | Sound. |
+| The deleted tests of level 6 | They tested gates that have gone. | Right, but for two. **`KeptFieldsTest` lost the only case** of a rollback that was stored with no answer, which needs a fixture. **No test restores `--paused` in runs at level 7,** or resumes all there; both worked on a real cluster. |
+| `HandoversTest.heldTuplesGoBackOnceAfterSuchACut`, `aTakeThatEndsAsUnknownGivesBackWhatItTook` | They expected a late return in its old place, and now the exact order of a new write. | As strict. |
+| `SerialReplay`, `SendOrder.sentAgain` | After seed 476 failed: a late return takes the place of a new write in the order of gathering. | As strict. The return is held to its new place. |
+| `LateReturnsAcrossDeploysTest.aMergedOneMergesThere` | The tuple now stays listed first, and then merges. | As strict, though one count could be exact. |
+| `TuplesInDoubtTest.aWatchSeesAReturnedRow…` | It writes its event one run later. | As strict. |
+| `JoinedRowsTest.aConfirmedWriteThatARuleHasMadeUnsoundIsParked` | It retried over a client's later write, which was a bug. A rule now makes that change. | As strict. A new case asserts the opposite of the old step. |
+| `RowExpiryTest.aRowThatCannotMoveStaysAndIsNamed` | Status no longer has the error, so it compares the whole line, the statistics and `explain`. | Stricter. |
+| `RowExpiryTest.aDeployAsksBeforeItRemovesStoredRows`, `FullSpaceTest`, two known issues' scripts | The simulator's deploys now consent to expiring rows, so the first passes the default itself. The others add an expiry on purpose, and consent. | As strict, but none shows that a full space passes the guard. |
+| `Checkers.mayExpire` | The removal of a row that has a time, in a table that some revision lets expire, needs no taker. | **Looser than it need be.** It should excuse only a row that was due. |
+| `Checkers.nothingIsLost` | After seed 1 failed: a row that may have expired no longer uses up the removal by key that accounts for another row. | Sound, but it passes a little more, since the trace cannot tell the two rows apart. |
+| `RandomProgram`, `RivalCopiersTest` | Both make further draws, so seeds tell other stories. | No assertion changed. |
+| `ProfilesTest.aRoadThatNoProfileHasLoses…` | A node moves 420 m and not 1,049 m, which now makes another road, as it always did for the car. | As strict. |
+| `ProfilesTest.aRowWaitsUntil…`, `SharedFeedTest.race` | A release now moves side roads itself, so the first kills its loader at the switch, and the second races there. | As strict, but **the second covers less:** its random steps no longer meet an unsettled switch. |
+| `FeedsFixtureTest.aCarTurnsRoundAtAClosureOnAMapOfAnyRelease` | The mark `LacksTurnarounds` now stays for the map of 0.5.0, and status must name it. | Stricter. |
+| `PushedChangesTest` | Its list of reads leaves out the pins of anchors, and releases of pins. | Not yet read. |
+| `lagging-region-refuses-stale` | Its old case now races, so it pauses the service for 60 posts in place of 15. | Not yet read. |
+| `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. | Not yet read. |
+| `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. | Not yet read. |
+| `drain-loses-partition-zero` | It gave no verdict when its write's idempotency key had its home on a lost partition, so it sends none. | Not yet read. |

@@ -38,7 +38,8 @@ def test(folder):
             ]
 
         def ping_waits(seconds):
-            c.write("s", "Ping", [{"key": key}], node)
+            # Without an idempotency key, whose home may be lost too.
+            c.must("POST", "/v1/spaces/s/tuples/Ping", [{"key": key}], node)
             end = time.time() + seconds
             while time.time() < end and waiting():
                 time.sleep(0.05)

@@ -31,7 +31,9 @@ def add_far_edges(count: int, vertices: int, service: int = 0) -> int:
     """Gives the reply's status."""
     dice = random.Random(service)
     rows = "".join("%d,%d,1\n" % tuple(dice.sample(range(1, vertices), 2)) for _ in range(count))
-    return call("/v1/traffic", rows, at=service)[0]
+    status, reply = call("/v1/traffic", rows, at=service)
+    say(count, status, str(reply)[:300])
+    return status
 
 
 def has_run_stopped_for_room() -> bool:
