@@ -12,8 +12,14 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `van-obeys-hgv-tags` | A profile that is like the truck inherits its access keys, whatever it weighs. |
 | `cancelled-extra-cancels-planned-trip`, `second-extra-run-erases-first`, `loop-report-lands-on-first-pass`, `new-trip-loses-scheduled-stops`, `live-pickup-rule-ignored`, `no-data-makes-late-bus-jump` | `Placer` guesses a report's run, and `Forecast` thins its calls out. Name the run by timetable, trip, day and start. Take its calls from the plan or the message, and lay times and doors over them. |
 | `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
-| The `forbidden-transfer-…` ones, `staying-seated-needs-open-doors`, `new-platform-ends-staying-seated` | A `Link` blurs walks, rules and staying seated. A rule should bind only a change between two rides, and staying seated should join run to run. |
-| `open-quote-drops-rest-of-file`, `quotes-in-a-name-refuse-feed`, `repeated-line-refuses-feed`, `stop-headsign-ignored` | `FeedFiles` lets a value run to the file's end, and has no one policy on flaws. Read by lines, drop identical ones, and take stray quotes as text if the count of values fits. `stop_headsign` is not read. |
+| `feed-that-never-runs-loads` | The loader does not ask whether any service has a day. |
+| `used-row-never-expires` | `ExpiredRows.expire` spares a row whose lock is held, and `Locks.release` hands it straight to the next in line. A write queues for the lock, and an expiry should too. |
+| `write-starves-at-busy-row` | Since abandoned calls leave the queues, `WaitingCalls.endHolds` takes out a call that waits for a key even if it is still wanted, and its next copy joins the end. Rounds keep their places. It is worse than in 0.7.0. |
+| `gather-takes-paused-timers-triggers` | What [a pause only delays](a-pause-only-delays.md) leaves. |
+| `rerun-release-loses-closure` | The next command [does not continue an unfinished round](traffic-belongs-to-roads.md), so the road's traffic is a leftover. |
+| `car-passes-bus-gate-at-lights` | `Barriers.isForThoseWhoCross` takes the access tags of any light for a crossing's. New since 0.7.0. |
+| `only-turn-strands-cyclist` | `PlacedRestriction.leadsOnlyToClosedWays` drops a rule only if the shipped car may not use its target, also for profiles that do not drive. New since 0.7.0. |
+| None: a lagging service with `write` stays ready | `Twins.call` writes an `Outpost`, which that role may not, and the refusal is swallowed. The call needs a record of its own. |
 | `refused-write-fails-other-writes`, `refused-output-completes-other-leases`, `refused-write-stops-kafka-in`, `held-write-fails-other-writes` | Callers who share a request in `Writes.Lane` share its fate. Judge `refuseWrites` where the constructor is judged, halve a refused request, and move turns at a held key to a side lane. Never split after a timeout. `Appender` also skips the `WriteGate`, so a Kafka backlog shuts writers out. |
 | `admitted-write-saved-in-part`, `saved-write-repeat-is-busy`, `write-outlasts-timeout` | `Admission.grant` gives room that `refuses` will not honour. `AsyncSpace.write` passes the gate before it looks its key up, and `Space.whenThereIsRoom` gives each try the whole timeout. |
 | `one-waiting-task-stops-others` | A leader has one round under way for each set of partitions, and `Rounds` calls off only widened ones. So a lone round that queues behind a held key occupies its set for the whole outage. |

@@ -243,3 +243,5 @@ Three testers, all models that had written none of the changes, read the differe
 | `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. | Not yet read. |
 | `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. | Not yet read. |
 | `drain-loses-partition-zero` | It gave no verdict when its write's idempotency key had its home on a lost partition, so it sends none. | Not yet read. |
+| `GtfsFeedTest.aFaultIsNamedWithItsFileAndLine` | Its two cases with bad times moved to a test in which one such trip is a warning, and two refuse the feed. | Not yet read. |
+| `JourneyCheck`, `Vehicles`, `RandomJourneysTest` | In the model, a forbidding rule no longer binds a first or last walk, riders can stay seated past a closed door, and a duplicate lacks its original's rules. There are four more towns, and the first eight are unchanged. | Not yet read. |
