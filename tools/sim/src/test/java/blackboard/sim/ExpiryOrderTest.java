@@ -164,6 +164,48 @@ class ExpiryOrderTest {
     assertOnlyTheThirdHasLapsed();
   }
 
+  record Hit(long key) {}
+
+  /**
+   * With two keys to a partition. A hit waits for an hour at its row's key, and a touch needs a row
+   * of another partition.
+   */
+  record Bookings() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(2 * KEYS);
+      var holds =
+          rules.table(Hold.class, keys, Hold::key, Hold::id).expireAfter(AGE, Hold::renewed);
+      rules
+          .rule("book", rules.bag(Hit.class, keys, Hit::key).merge((_, later) -> later))
+          .after(Duration.ofHours(1))
+          .with(holds.rows())
+          .fire((_, _, _) -> {});
+      rules
+          .rule("touch", rules.bag(Touch.class, keys, Touch::key))
+          .with(rules.table(Log.class, keys, Log::key).slot(_ -> 2 * BESIDE))
+          .fire((_, _, _) -> {});
+    }
+  }
+
+  @Test
+  void aTriggerThatCannotFireKeepsNoRowWhileAnotherRulesTaskIsUnderWay() {
+    script = new Script(5, KEYS, new Bookings());
+    script.finish();
+    Runnable heal =
+        takeMajority(
+            script.placement(script.partition((int) BESIDE)).replicas().stream()
+                .map(script.cluster::node)
+                .toList());
+    var hold = new Hold(2 * HERE, 1, now());
+    write(new Hit(hold.key));
+    write(new Touch(hold.key + 1, hold));
+    write(hold);
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(script.space.readAll(Match.of(Hold.class).at(hold.key)))).isEmpty();
+    heal.run();
+  }
+
   /** A write has no order with such a trigger either. */
   @Test
   void knownIssueWithoutRunsItPassesATriggerAtAnotherKey() {

@@ -179,8 +179,8 @@ class ProfileTagsTest {
   @ParameterizedTest
   @CsvSource({"ref=N237", "name=Low Lane", "operator=Dock"})
   void anyTagCanBeImpassable(String tag) {
-    String file = "{\"name\":\"tanker\",\"like\":\"truck\",\"impassable\":[\"%s\"]}";
-    var uses = new WayUses(ProfileFile.parse(file.formatted(tag), "tanker.json").profile());
+    String file = "{\"name\":\"tanker\",\"like\":\"truck\",\"impassable\":[\"" + tag + "\"]}";
+    var uses = new WayUses(ProfileFile.parse(file, "tanker.json").profile());
     assertThat(uses.of(tags("highway=primary")).orElseThrow().isClosed()).isFalse();
     assertThat(uses.of(tags("highway=primary," + tag)).orElseThrow().isClosed()).isTrue();
   }

@@ -32,6 +32,7 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.Post;
 import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.engine.tuples.TypePlan;
@@ -255,13 +256,24 @@ public final class Engine {
     return expiries;
   }
 
-  /** False only if all of a rule's triggers wait for an input or for their time. */
-  public boolean mayHaveTask(RuleDef rule) {
-    return agenda.readyCount(rule.index()) > 0
-        || throttle.heldCount() + rounds.taskCount() + overflow.count() > 0
-        || crowds.anyStirred()
-        || dozers.anyDue()
-        || matcher.isRebuilding();
+  /** False only if all of a rule's triggers at a key wait for an input or for their time. */
+  public boolean mayHaveTask(RuleDef rule, long high, long low) {
+    boolean mayUnblock = crowds.anyStirred() || dozers.anyDue() || matcher.isRebuilding();
+    long elsewhere = throttle.heldCount() + rounds.taskCount() + overflow.count();
+    if (!mayUnblock && agenda.readyCount(rule.index()) + elsewhere == 0) return false;
+    int type = rule.trigger().id();
+    var explainer = new Explainer(context, plan, agenda, blocked, matcher);
+    boolean[] mayFire = {false};
+    context.store.scanAt(
+        Trees.tuples(type),
+        high,
+        low,
+        Long.MIN_VALUE,
+        row -> {
+          mayFire[0] = mayUnblock || explainer.isEnabled(rule, Parcel.of(type, row));
+          return !mayFire[0];
+        });
+    return mayFire[0];
   }
 
   public Handovers handovers() {

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Spot;
-import blackboard.core.engine.tuples.Trees;
 import blackboard.core.verbs.Edit;
 import blackboard.program.RowExpiry;
 import blackboard.program.RuleDef;
@@ -103,12 +102,7 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
   }
 
   private boolean hasUnorderedTask(Spot spot) {
-    return unordered.stream().anyMatch(rule -> hasTrigger(rule, spot) && engine.mayHaveTask(rule));
-  }
-
-  private boolean hasTrigger(RuleDef rule, Spot spot) {
-    int tree = Trees.tuples(rule.trigger().id());
-    return context.store.firstAt(tree, spot.high(), spot.low(), Long.MIN_VALUE) != null;
+    return unordered.stream().anyMatch(rule -> engine.mayHaveTask(rule, spot.high(), spot.low()));
   }
 
   @Override

@@ -13,7 +13,9 @@ import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Says, in a user's words, why a stored tuple has not fired. */
 public record Explainer(
@@ -46,7 +48,17 @@ public record Explainer(
     return reasons.isEmpty() ? List.of("no rule is triggered by this type") : reasons;
   }
 
+  /** Whether nothing that can be seen here keeps a rule from firing for a stored tuple. */
+  public boolean isEnabled(RuleDef rule, Parcel tuple) {
+    return !Tuples.isAside(context.store, tuple.type(), tuple.high(), tuple.low(), tuple.row())
+        && UserCode.orElse(() -> obstacle(rule, tuple) == null, _ -> false);
+  }
+
   private String reason(RuleDef rule, Parcel tuple, String otherwise) {
+    return Objects.requireNonNullElse(obstacle(rule, tuple), "it is enabled; " + otherwise);
+  }
+
+  private @Nullable String obstacle(RuleDef rule, Parcel tuple) {
     if (!List.of(plan.role(rule.trigger()).rules()).contains(rule)) {
       return "the rule is paused";
     }
@@ -81,7 +93,7 @@ public record Explainer(
           ? "it waits for the next run"
           : "it waits for stage %d; stage %d is open".formatted(stage, agenda.openStage());
     }
-    return "it is enabled; " + otherwise;
+    return null;
   }
 
   private static String missing(InputDef input, RuleDef rule, Object trigger) {
