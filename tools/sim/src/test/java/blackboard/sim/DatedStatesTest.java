@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,6 +181,66 @@ class DatedStatesTest extends FollowedLedger {
     assertThatThrownBy(() -> Replay.requirePast(target, after.plusSeconds(3600), after))
         .hasMessageContaining("in the future");
     Replay.requirePast(target, after, after.minusSeconds(3600));
+  }
+
+  @Test
+  void knownIssueAnInstantOfAnOutageOfTheFollowerCannotBeRestored() throws IOException {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    Runnable kill = followUntilKilled(USUAL);
+    writeFor(2);
+    kill.run();
+    writeFor(10);
+    outlastPins();
+    follow(USUAL);
+    writeFor(3);
+
+    assertRestoresRightly(0);
+    assertRestoresRightly(13);
+    assertThatThrownBy(() -> replay(Optional.of(confirmed.get(10)))).hasMessageContaining("--at ");
+  }
+
+  /** The nodes still hold the follower's version, so it goes on without a whole point. */
+  @Test
+  void knownIssueSuchAnInstantIsNotRefusedButGetsAnEarlierState() throws IOException {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    Runnable kill = followUntilKilled(USUAL);
+    writeFor(2);
+    kill.run();
+    writeFor(60);
+    follow(USUAL);
+    writeFor(3);
+
+    assertRestoresRightly(63);
+    assertThat(count(restore(Optional.of(confirmed.get(55))), Receipt.class)).isEqualTo(2);
+    assertThat(caveats).isEmpty();
+  }
+
+  @Test
+  void knownIssueARestoreDoesNotNoticeThatTheNewestFilesAreMissing() throws IOException {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    Runnable kill = followUntilKilled(USUAL);
+    writeFor(3);
+    Set<String> older = Set.copyOf(target.files().keySet());
+    writeFor(3);
+    kill.run();
+    assertThat(count(restore(Optional.empty()), Receipt.class)).isEqualTo(6);
+
+    target.files().keySet().retainAll(older);
+    caveats.clear();
+    assertThat(count(restore(Optional.empty()), Receipt.class)).isEqualTo(3);
+    assertThat(caveats).isEmpty();
+  }
+
+  @Test
+  void knownIssueARestorePicksTheWrongStateIfMostClocksStayWrong() throws IOException {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    script.cluster.nodes().subList(0, 2).forEach(it -> it.process().stepWallClock(-10 * SECONDS));
+    script.runFor(120 * SECONDS);
+    follow(USUAL);
+    writeFor(20);
+
+    Instant afterThree = confirmed.get(2).plusMillis(900);
+    assertThat(count(restore(Optional.of(afterThree)), Receipt.class)).isGreaterThan(10);
   }
 
   @Test

@@ -11,6 +11,7 @@ import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.deploy.Resuming;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
@@ -220,6 +221,19 @@ class PausesOnlyDelayTest {
   }
 
   @Test
+  void knownIssueUntilFinalizeAResumeOfAllLiftsTheBackupsOwnPause() {
+    script = new Script(3, 2, new Sessions(false, "renew"), FormatLevel.FLOOR);
+    pause(script.space, "expire Session", true);
+    script.await(script.space.write(OVERDUE));
+    AsyncSpace copy = pausedCopy("test", "copy", 2);
+    assertThat(all(copy, Session.class)).containsExactly(OVERDUE);
+
+    assertThat(resumeAll(copy).pausedRules()).isEmpty();
+    script.runFor(120 * SECONDS);
+    assertThat(all(copy, Session.class)).isEmpty();
+  }
+
+  @Test
   void aRuleThatADeployBringsToAPausedCopyIsPausedToo() {
     script = new Script(3, 2, new Sessions(false, "renew"));
     AsyncSpace copy = pausedCopy("test", "copy", 2);
@@ -242,16 +256,15 @@ class PausesOnlyDelayTest {
   }
 
   /** Jobs of kind 1 are urgent. The others go into a digest, or into pairs. */
-  record Digests(boolean inRuns, boolean gathers) implements Program {
+  record Digests(boolean inRuns, boolean gathers, boolean alarmWaits) implements Program {
     @Override
     public void define(Rules rules) {
       if (inRuns) rules.inRuns();
       var ids = rules.hashed(Long.class);
       var jobs = rules.bag(Job.class, ids, Job::id);
       var done = rules.bag(Done.class, ids, Done::id);
-      rules
-          .rule("alarm", jobs)
-          .when(it -> it.kind() == 1)
+      var alarm = rules.rule("alarm", jobs).when(it -> it.kind() == 1);
+      (alarmWaits ? alarm.after(Duration.ofSeconds(1)) : alarm)
           .fire((job, out) -> out.emit(done, new Done(job.id(), "alarm")));
       var digest = rules.rule("digest", jobs).after(Duration.ofSeconds(2));
       if (gathers) {
@@ -270,7 +283,7 @@ class PausesOnlyDelayTest {
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void noOtherRuleTakesOrGathersAPausedRulesTriggers(boolean inRuns, boolean gathers) {
-    script = new Script(3, 2, new Digests(inRuns, gathers));
+    script = new Script(3, 2, new Digests(inRuns, gathers, false));
     pause(script.space, "alarm", true);
     script.await(script.space.write(new Job(1, 0), new Job(1, 1), new Job(1, 2)));
     script.runFor(10 * SECONDS);
@@ -279,6 +292,39 @@ class PausesOnlyDelayTest {
     assertThat(all(script.space, Done.class))
         .containsExactlyInAnyOrder(
             new Done(1, "alarm"), new Done(1, gathers ? "digest of 2" : "pair of 2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void knownIssueTheyDoIfThePausedRuleHasATimer(boolean inRuns, boolean gathers) {
+    script = new Script(3, 2, new Digests(inRuns, gathers, true));
+    script.await(script.space.write(new Job(1, 0), new Job(1, 1)));
+    script.runFor(10 * SECONDS);
+    assertThat(all(script.space, Done.class)).contains(new Done(1, "alarm"));
+
+    pause(script.space, "alarm", true);
+    script.await(script.space.write(new Job(2, 0), new Job(2, 1)));
+    script.runFor(10 * SECONDS);
+    pause(script.space, "alarm", false);
+    script.runFor(10 * SECONDS);
+    assertThat(all(script.space, Done.class))
+        .filteredOn(it -> it.id() == 2)
+        .containsExactly(new Done(2, gathers ? "digest of 2" : "pair of 1"));
+  }
+
+  @Test
+  void knownIssueAPauseOutlastsTheRemovalOfItsRule() {
+    script = new Script(3, 2, new Sessions(false, "renew"));
+    pause(script.space, "renew", true);
+    var _ = script.deploy(new Sessions(false, "other"));
+    AsyncSpace space = script.deploy(new Sessions(false, "renew"));
+    script.await(space.write(new Session(1, FAR_AHEAD), new Visit(1)));
+    script.runFor(10 * SECONDS);
+    assertThat(all(space, Visit.class)).hasSize(1);
+
+    pause(space, "renew", false);
+    script.runFor(5 * SECONDS);
+    assertThat(all(space, Visit.class)).isEmpty();
   }
 
   @Test

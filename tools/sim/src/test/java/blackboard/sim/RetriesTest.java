@@ -73,6 +73,22 @@ class RetriesTest {
     assertThat(script.readAll(Ended.class)).containsExactly(new Ended(10, false));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueAJobFailsThoughItsLastWorkerSucceedsJustTooLate(boolean inRuns) {
+    Script script = new Script(3, 1, new Jobs(inRuns, false, 0));
+    script.await(script.space.write(FIRST));
+    for (int attempt = 1; attempt < RetriedJobs.ATTEMPTS; attempt++) {
+      assertThat(lease(script, WAIT)).hasSize(1);
+    }
+    Leased<Job> last = lease(script, WAIT).getFirst();
+    script.runFor(2 * TERM.toNanos());
+
+    var success = new Completion(last.lease(), List.of(new Ended(10, true)));
+    assertThat(script.await(script.space.complete(List.of(success)))).containsExactly(last.lease());
+    assertThat(script.readAll(Ended.class)).containsExactly(new Ended(10, false));
+  }
+
   @Test
   void whileItsRuleIsPausedASpentJobIsNotLeasedAgain() {
     Script script = new Script(1, 1, new Jobs(false, false, 0));

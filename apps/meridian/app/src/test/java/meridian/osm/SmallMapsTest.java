@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.directions.Itinerary;
 import meridian.directions.Onward;
+import meridian.graph.Columns;
+import meridian.graph.HeapMaps;
+import meridian.graph.StoredParts;
 import meridian.graph.Street;
 import meridian.graph.TrafficRow;
 import meridian.index.Interpreter;
@@ -47,8 +50,57 @@ class SmallMapsTest {
     return new RoadIndex(space);
   }
 
+  private RoadIndex loadFor(String profile) {
+    var stored =
+        OpenStreetMap.store(
+            map.write(folder),
+            ProfileFile.named(profile).profile(),
+            StoredParts.BLOCK_SIZE,
+            Columns.TEMPORARY,
+            map.notes::add,
+            _ -> {});
+    space.load(HeapMaps.of(stored), List.of(), new CellTree.Sizes(4, 2, 1000));
+    return new RoadIndex(space);
+  }
+
   private boolean keepsLeft() {
     return load().streets().at(Snap.node(1)).is(Street.KEEP_LEFT);
+  }
+
+  @Test
+  void knownIssueAWalkerUsesACrossingThatIsClosedToWalkers() {
+    map.node(6, 1, 5, "highway=crossing,foot=no").node(7, 0, 5, "").node(8, 9, 5, "");
+    map.node(9, 1, 6, "")
+        .way(1, "highway=primary,foot=no", 7, 6, 8)
+        .way(2, "highway=footway", 4, 2, 6, 9)
+        .way(3, "highway=footway,bridge=yes", 2, 3, 9);
+    assertThat(loadFor("foot").route(4, 9, true).path()).containsExactly(4, 2, 6, 9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void knownIssueAWalkerGoesRoundASquareThatIsAMultipolygon(boolean isMultipolygon) {
+    String square = "highway=pedestrian,area=yes";
+    map.node(6, 1, 9, "")
+        .way(1, "highway=footway", 1, 2)
+        .way(2, isMultipolygon ? "" : square, 2, 3, 4, 2)
+        .way(3, "highway=footway", 4, 5)
+        .way(4, "highway=footway", 1, 6, 5);
+    if (isMultipolygon) {
+      map.raw(
+          """
+          <relation id='1'><member role='outer' type='way' ref='2'/>
+          <tag k='type' v='multipolygon'/><tag k='highway' v='pedestrian'/></relation>
+          """);
+    }
+    assertThat(loadFor("foot").route(1, 5, true).path())
+        .containsExactly(isMultipolygon ? new long[] {1, 6, 5} : new long[] {1, 2, 4, 5});
+  }
+
+  @Test
+  void knownIssueStepsUpWhichABikeIsPushedCountAsCycled() {
+    map.way(1, "highway=steps", 1, 2, 3);
+    assertThat(loadFor("bike").streets().at(Snap.node(1)).is(Street.CYCLED)).isTrue();
   }
 
   @Test

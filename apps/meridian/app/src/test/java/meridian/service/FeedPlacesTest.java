@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Match;
 import blackboard.node.Embedded;
+import blackboard.program.Schema;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -148,6 +149,20 @@ class FeedPlacesTest {
     rig.ok("POST /v1/feed-end" + place(4, false), "");
     rig.node.client().pauseRule(FeedRig.SPACE, "repair cell", false);
     assertThat(end()).isEqualTo(9);
+  }
+
+  @Test
+  void knownIssueATupleThatAnyWriterMaySendMakesAReaderSkipRows() throws Exception {
+    serve(3, false);
+    weighAll(place(1, false), 5);
+    var raise = new FeedMark.Raise(FEED, 1000);
+    Schema rules = Schema.of(MeridianSpace.rules(rig.space().spec()), null);
+    assertThat(rules.writersLimit().orElseThrow().allowsWriteOf(raise)).isTrue();
+    rig.space().write(raise);
+
+    weighAll(place(2, false), 6);
+    requireAllWeigh(5);
+    assertThat(end()).isEqualTo(1000);
   }
 
   @Test
