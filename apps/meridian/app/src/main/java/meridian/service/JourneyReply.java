@@ -118,8 +118,8 @@ final class JourneyReply {
       fields.put("route_name", route.name());
       fields.put("route_type", route.type());
     }
-    // A run without a plan has calls of its own, to which the pattern's signs do not belong.
-    String sign = plan == null ? "" : timetable.signs().get(run.trip().pattern()).at(ride.board());
+    int pattern = run.trip().pattern();
+    String sign = pattern == Entry.NONE ? "" : timetable.signs().get(pattern).at(ride.board());
     if (sign.isEmpty()) sign = run.trip().headsign();
     if (!sign.isEmpty()) fields.put("headsign", sign);
   }

@@ -59,8 +59,8 @@ final class MessageWriter {
   /**
    * @param judgedAt the finished run against which the entities were checked
    */
-  CompletableFuture<Reply> save(Message message, List<Rejection> rejected, long judgedAt) {
-    int accepted = message.entities().size();
+  CompletableFuture<Reply> save(
+      Message message, int accepted, List<Rejection> rejected, long judgedAt) {
     Optional<Receipt> receipt = request.map(it -> new Receipt(it, 0, accepted, packed(rejected)));
     return (takesPostings ? post(message, receipt) : once(message))
         .thenCompose(saved -> {

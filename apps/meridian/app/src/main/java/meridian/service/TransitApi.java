@@ -28,6 +28,7 @@ import meridian.rules.transit.Message;
 import meridian.rules.transit.TripReport;
 import meridian.transit.gtfs.RealtimeMessage;
 import meridian.transit.gtfs.RealtimeMessage.Rejection;
+import meridian.transit.network.Intake;
 import meridian.transit.network.Live;
 import meridian.transit.network.Part;
 import meridian.transit.store.ReportsRoom;
@@ -51,7 +52,8 @@ final class TransitApi implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** A message that has been checked against one run. */
-  private record Checked(List<Message.Entity> entities, List<Rejection> rejected, long bytes) {}
+  private record Checked(
+      List<Message.Entity> entities, int accepted, List<Rejection> rejected, long bytes) {}
 
   private final SpaceLink roads;
   private final TransitLink link;
@@ -201,9 +203,11 @@ final class TransitApi implements AutoCloseable {
       String name = Numbers.shown(call.query("timetable").orElse(""));
       return writer.refuse(new HttpError(404, "unknown_timetable", "unknown timetable " + name));
     }
-    Checked checked = check(message, served.live(), parts);
-    // It may cancel a trip that was added by a message whose run has not finished.
-    if (!isFresh && checked.rejected().size() > message.unreadable().size()) {
+    var intake = new Intake(served.live(), parts);
+    Checked checked = check(message, intake);
+    // It may be about a trip that was added by a message whose run has not finished.
+    if (!isFresh
+        && (intake.missedARun() || checked.rejected().size() > message.unreadable().size())) {
       return link.at(call, new Freshness(false, OptionalLong.empty(), PATIENCE))
           .thenComposeAsync(fresh -> post(call, message, feed, ttl, fresh, true), writes);
     }
@@ -221,7 +225,7 @@ final class TransitApi implements AutoCloseable {
               "the timetables and their reports would overfill their share of this service's heap; give it more, or use a shorter ttl"));
     }
     return CompletableFuture.completedFuture(served.live().run)
-        .thenCompose(run -> writer.save(tuple, checked.rejected(), run))
+        .thenCompose(run -> writer.save(tuple, checked.accepted(), checked.rejected(), run))
         .whenComplete((reply, _) -> claim.get().endsAt(reply == null ? 0 : reply.run()));
   }
 
@@ -240,24 +244,34 @@ final class TransitApi implements AutoCloseable {
     return named.isEmpty() && given.isEmpty() ? live.network.parts : named;
   }
 
-  private static Checked check(RealtimeMessage message, Live live, List<Part> parts) {
+  private static Checked check(RealtimeMessage message, Intake intake) {
     List<Message.Entity> entities = new ArrayList<>();
     List<Rejection> rejected = new ArrayList<>(message.unreadable());
-    var bytes = new LongAdder();
+    // An entity replaces its predecessor even if it is rejected, as it does in a full dataset.
+    if (!message.isFull()) {
+      rejected.forEach(it -> entities.add(entity(1, it.entity(), Optional.empty())));
+    }
+    int accepted = 0;
     Map<String, Integer> uses = new HashMap<>();
     for (RealtimeMessage.Update update : message.updates()) {
       Optional<TripReport> report;
       try {
-        report = update.report().map(it -> live.pin(it, parts, bytes::add));
+        report = update.report().map(intake::pin);
+        accepted++;
       } catch (BadInputException e) {
         rejected.add(new Rejection(update.entity(), e.reason()));
-        continue;
+        if (message.isFull()) continue;
+        report = Optional.empty();
       }
       // Some producers give all of a dataset's entities one id.
       int use = message.isFull() ? uses.merge(update.entity(), 1, Integer::sum) : 1;
-      entities.add(new Message.Entity(TransitSpace.hash(use + " " + update.entity()), report));
+      entities.add(entity(use, update.entity(), report));
     }
-    return new Checked(entities, rejected, bytes.sum());
+    return new Checked(entities, accepted, rejected, intake.bytes());
+  }
+
+  private static Message.Entity entity(int use, String id, Optional<TripReport> report) {
+    return new Message.Entity(TransitSpace.hash(use + " " + id), report);
   }
 
   private Response receipt(MessageWriter.Reply reply) {

@@ -254,7 +254,7 @@ class TransitTest {
   }
 
   @Test
-  void reportsMayEndADelayContradictThePlanOrNameNoTrip() {
+  void reportsMayLackDataContradictThePlanOrNameNoTrip() {
     load("town", FeedText.small(), false);
     ok(
         client.post(
@@ -269,7 +269,7 @@ class TransitTest {
                           TripUpdate.StopTimeUpdate.ScheduleRelationship.NO_DATA);
                 })));
     assertThat(journeys(A_TO_D))
-        .containsExactly("bus 08:02-08:50", "bus 08:02-08:12, train 08:15-08:25");
+        .containsExactly("bus 08:02-08:52", "bus 08:02-08:12, train 08:15-08:25");
 
     ok(
         client.post(
@@ -281,7 +281,7 @@ class TransitTest {
                         .setStopId("B")
                         .getArrivalBuilder()
                         .setTime(at("07:58")))));
-    assertThat(journeys(A_TO_D).getFirst()).isEqualTo("bus 07:58-08:38");
+    assertThat(journeys(A_TO_D).getFirst()).isEqualTo("bus 07:53-08:38");
 
     ok(
         client.post(

@@ -34,11 +34,13 @@ public final class Vehicles {
   /** By feed and entity, the newest last. */
   private final Map<String, Vehicle> reported = new LinkedHashMap<>();
 
+  private final ReportForms forms;
   private int addedCount;
 
   public Vehicles(RandomTimetable timetable, Random random) {
     this.timetable = timetable;
     this.random = random;
+    forms = new ReportForms(new Random(timetable.trips.size()));
     for (Trip trip : timetable.trips) {
       for (LocalDate day : timetable.services.get(trip.service()).stream().sorted().toList()) {
         for (int start : trip.starts()) {
@@ -155,7 +157,11 @@ public final class Vehicles {
             ANY,
             old.halts().stream().map(it -> late(it, it.stop(), 420, true)).toList());
       }
-      default -> new Vehicle(old.key(), old.id(), old.route(), old.trip(), delayed(old, update));
+      default -> {
+        List<Halt> halts = delayed(old, update);
+        forms.restateDelays(update, old.halts(), halts);
+        yield new Vehicle(old.key(), old.id(), old.route(), old.trip(), halts);
+      }
     };
   }
 
@@ -172,6 +178,7 @@ public final class Vehicles {
           .setDeparture(StopTimeEvent.newBuilder().setTime(time + 20));
       time += 20;
     }
+    forms.restateOwnCalls(update);
     return halts;
   }
 

@@ -4,6 +4,7 @@ import blackboard.web.HttpError;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.WireFormat;
 import com.google.transit.realtime.GtfsRealtime.FeedEntity;
 import com.google.transit.realtime.GtfsRealtime.FeedHeader;
@@ -14,15 +15,19 @@ import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeEvent;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
 import meridian.graph.BadInputException;
 import meridian.rules.transit.Entry;
 import meridian.rules.transit.TripReport;
 import meridian.rules.transit.TripReport.Basis;
 import meridian.rules.transit.TripReport.Kind;
 import meridian.rules.transit.TripReport.Moment;
+import meridian.transit.CallCodes;
 import meridian.transit.ServiceDays;
 
 /**
@@ -33,6 +38,15 @@ import meridian.transit.ServiceDays;
 public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejection> unreadable) {
   /** The number of a trip's relationship that is newer than the library. */
   private static final long NEW = 8;
+
+  /** The numbers of fields that are newer than the library. */
+  private static final int SCHEDULED_TIME = 4;
+
+  private static final int PICKUP_TYPE = 3;
+  private static final int DROP_OFF_TYPE = 4;
+
+  /** The one type of pickup or drop-off that forbids it. */
+  private static final long NOT_AVAILABLE = 1;
 
   private static final int MOST_ENTITIES = 100_000;
   private static final int MOST_ENTITY_BYTES = 256 << 10;
@@ -61,11 +75,12 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
               new ArrayList<>());
       int callCount = 0;
       for (ByteString bytes : fields(body, FeedMessage.ENTITY_FIELD_NUMBER)) {
-        FeedEntity entity = FeedEntity.parseFrom(bytes);
+        FeedEntity entity = FeedEntity.parser().parsePartialFrom(bytes);
         callCount += entity.getTripUpdate().getStopTimeUpdateCount();
         if (callCount > MOST_CALLS) throw tooLarge();
         message.add(entity, madeAt);
       }
+      message.dropTwins();
       return message;
     } catch (IOException e) {
       throw new BadInputException(
@@ -98,6 +113,9 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
 
   private void add(FeedEntity entity, long madeAt) {
     try {
+      if (!isFull && !entity.hasId() && (entity.getIsDeleted() || entity.hasTripUpdate())) {
+        throw new BadInputException("an entity of a differential message needs an id");
+      }
       if (entity.getIsDeleted()) {
         updates.add(new Update(entity.getId(), Optional.empty()));
       } else if (entity.hasTripUpdate()) {
@@ -109,17 +127,41 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
     }
   }
 
+  /** For older consumers, a feed may send each new or duplicated trip as an added one too. */
+  private void dropTwins() {
+    Set<List<?>> newer = new HashSet<>();
+    for (Update update : updates) {
+      update
+          .report()
+          .filter(it -> !it.copy().isEmpty())
+          .ifPresent(it -> {
+            newer.add(List.of(it.copy(), it.day()));
+            newer.add(List.of(it.trip(), it.day(), it.start()));
+          });
+    }
+    if (newer.isEmpty()) return;
+    Predicate<TripReport> isTwin =
+        it ->
+            it.kind() == Kind.ADDED
+                && it.copy().isEmpty()
+                && (newer.contains(List.of(it.trip(), it.day()))
+                    || newer.contains(List.of(it.trip(), it.day(), it.start())));
+    updates.replaceAll(it -> new Update(it.entity(), it.report().filter(isTwin.negate())));
+  }
+
   private static TripReport report(TripUpdate update, long madeAt) {
     TripDescriptor trip = update.getTrip();
     Kind kind = kind(trip);
     TripUpdate.TripProperties copy = update.getTripProperties();
     String day = kind == Kind.DUPLICATED ? copy.getStartDate() : trip.getStartDate();
     String start = kind == Kind.DUPLICATED ? copy.getStartTime() : trip.getStartTime();
+    boolean isNew = kind == Kind.ADDED && !trip.hasScheduleRelationship();
+    boolean bringsPlan = kind == Kind.ADDED || kind == Kind.REROUTED;
     return new TripReport(
         Entry.NONE,
         kind,
         id(trip.getTripId()),
-        kind == Kind.DUPLICATED ? copy.getTripId() : "",
+        kind == Kind.DUPLICATED ? id(copy.getTripId()) : isNew ? id(trip.getTripId()) : "",
         id(trip.getRouteId()),
         optional(trip.hasDirectionId(), trip.getDirectionId()),
         day.isEmpty()
@@ -130,7 +172,7 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
             : OptionalInt.of(ServiceDays.parseTime(start, "start_time")),
         madeAt,
         optional(update.hasDelay(), update.getDelay()),
-        update.getStopTimeUpdateList().stream().map(RealtimeMessage::call).toList());
+        update.getStopTimeUpdateList().stream().map(it -> call(it, bringsPlan)).toList());
   }
 
   /** The timetable's ids have lost their spaces too. */
@@ -143,10 +185,7 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
   }
 
   private static Kind kind(TripDescriptor trip) {
-    List<Long> unknown =
-        trip.getUnknownFields()
-            .getField(TripDescriptor.SCHEDULE_RELATIONSHIP_FIELD_NUMBER)
-            .getVarintList();
+    List<Long> unknown = newer(trip, TripDescriptor.SCHEDULE_RELATIONSHIP_FIELD_NUMBER);
     if (unknown.contains(NEW)) return Kind.ADDED;
     if (!unknown.isEmpty()) {
       throw new BadInputException("unknown schedule_relationship " + unknown.getFirst());
@@ -160,7 +199,34 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
     };
   }
 
-  private static TripReport.Call call(StopTimeUpdate update) {
+  /** The values of a field that the library does not know. */
+  private static List<Long> newer(MessageOrBuilder message, int field) {
+    return message.getUnknownFields().getField(field).getVarintList();
+  }
+
+  private static TripReport.Call call(StopTimeUpdate update, boolean bringsPlan) {
+    TripReport.Call call = predicted(update);
+    for (int event = 0; bringsPlan && event < 2; event++) {
+      List<Long> times =
+          newer(event == 0 ? update.getArrival() : update.getDeparture(), SCHEDULED_TIME);
+      if (!times.isEmpty() && times.getLast() != 0) {
+        call = CallCodes.withScheduled(call, event, times.getLast());
+      }
+    }
+    if (!update.hasStopTimeProperties()) return call;
+    call = withDoor(call, Entry.Pattern.BOARD, newer(update.getStopTimeProperties(), PICKUP_TYPE));
+    return withDoor(
+        call, Entry.Pattern.ALIGHT, newer(update.getStopTimeProperties(), DROP_OFF_TYPE));
+  }
+
+  private static TripReport.Call withDoor(TripReport.Call call, byte door, List<Long> types) {
+    if (types.isEmpty()) return call;
+    return types.getLast() == NOT_AVAILABLE
+        ? CallCodes.withDoors(call, 0, door)
+        : CallCodes.withDoors(call, door, 0);
+  }
+
+  private static TripReport.Call predicted(StopTimeUpdate update) {
     boolean isSkipped =
         update.getScheduleRelationship() == StopTimeUpdate.ScheduleRelationship.SKIPPED;
     boolean hasTimes =

@@ -4,6 +4,7 @@ import meridian.graph.BadInputException;
 import meridian.rules.transit.TripReport;
 import meridian.rules.transit.TripReport.Basis;
 import meridian.rules.transit.TripReport.Moment;
+import meridian.transit.CallCodes;
 import meridian.transit.ServiceDays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ final class Forecast {
   private Forecast() {}
 
   /**
-   * A delay holds until the next call that has a report. One without data ends it.
+   * A delay holds until the next call that has a time.
    *
    * @param calls the report of each of the plan's calls, if any
    * @return counted from the plan's start
@@ -25,14 +26,14 @@ final class Forecast {
     int carried = checked(delay);
     for (int event = 0; event < times.length; event++) {
       TripReport.Call call = calls[event / 2];
-      if (call != null && !call.skipped()) {
-        int said = isKnown(moment(call, event)) ? event : event ^ 1;
-        carried = delay(moment(call, said), dayStart + plan.time(said));
+      if (call != null && (isKnown(call.arrival()) || isKnown(call.departure()))) {
+        int said = isKnown(CallCodes.moment(call, event)) ? event : event ^ 1;
+        carried = delay(CallCodes.moment(call, said), dayStart + plan.time(said));
         isStated[event] = said == event;
       }
       times[event] = plan.times()[event] + carried;
     }
-    makeRise(times, isStated);
+    makePossible(times, isStated, plan.times());
     return times;
   }
 
@@ -40,16 +41,8 @@ final class Forecast {
     return moment.basis() != Basis.UNKNOWN;
   }
 
-  private static Moment moment(TripReport.Call call, int event) {
-    return event % 2 == 0 ? call.arrival() : call.departure();
-  }
-
   private static int delay(Moment moment, long planned) {
-    return switch (moment.basis()) {
-      case UNKNOWN -> 0;
-      case PLAN -> checked(moment.seconds());
-      case EPOCH -> checked(moment.seconds() - planned);
-    };
+    return checked(moment.basis() == Basis.PLAN ? moment.seconds() : moment.seconds() - planned);
   }
 
   static int checked(long secondsOff) {
@@ -59,22 +52,34 @@ final class Forecast {
     return (int) secondsOff;
   }
 
-  /** No vehicle goes back in time. Inferred times give way to stated ones, and those to earlier. */
-  static void makeRise(int[] times, boolean[] isStated) {
-    int floor = Integer.MIN_VALUE;
+  /**
+   * No vehicle goes back in time, or twice as fast as planned unless both times are stated.
+   * Inferred times give way to stated ones, and those to earlier ones.
+   */
+  private static void makePossible(int[] times, boolean[] isStated, int[] plan) {
+    int last = -1;
     for (int event = 0; event < times.length; event++) {
-      if (isStated[event]) {
-        floor = Math.max(floor, times[event]);
-        times[event] = floor;
+      if (!isStated[event]) continue;
+      long needed = 0;
+      for (int i = Math.max(last, 0); i < event; i++) needed += leastAfter(i, plan);
+      if (last >= 0 && times[event] < times[last]) times[event] = (int) (times[last] + needed);
+      long given = last < 0 ? needed : Math.min(needed, times[event] - times[last]);
+      long left = 0;
+      for (int i = event - 1; i > last; i--) {
+        left += leastAfter(i, plan);
+        long ahead = given == needed ? left : left * given / needed;
+        times[i] = (int) Math.min(times[i], times[event] - ahead);
       }
-    }
-    int ceiling = Integer.MAX_VALUE;
-    for (int event = times.length - 1; event >= 0; event--) {
-      if (isStated[event]) ceiling = times[event];
-      else times[event] = Math.min(times[event], ceiling);
+      last = event;
     }
     for (int event = 1; event < times.length; event++) {
-      times[event] = Math.max(times[event], times[event - 1]);
+      int least = isStated[event] || event < last ? 0 : leastAfter(event - 1, plan);
+      times[event] = Math.max(times[event], times[event - 1] + least);
     }
+  }
+
+  /** The least time from an event to the next. */
+  private static int leastAfter(int event, int[] plan) {
+    return event % 2 == 0 ? 0 : (plan[event + 1] - plan[event]) / 2;
   }
 }

@@ -45,7 +45,7 @@ public final class LiveBuilder {
   private final Set<Placement> unusual = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private Schedule[] schedules;
-  private Live.Detours detours = new Live.Detours(List.of(), new Visits(List.of(), 0), Set.of());
+  private Live.Detours detours = new Live.Detours(List.of(), new Visits(List.of(), 0), Map.of());
   private boolean hasUnusualChanged;
   private long editBytes;
   private long goneBytes;
@@ -157,11 +157,14 @@ public final class LiveBuilder {
       editBytes += own;
       goneBytes += own;
     }
-    if (placement.subject() instanceof Placement.Planned(int course, int _, int _)) {
+    Placement.Planned planned =
+        placement.subject() instanceof Placement.Planned it ? it : placement.displaced();
+    if (planned != null) {
+      int course = planned.course();
       if (!edits.containsKey(course))
         edits.put(course, new Edit(new ArrayList<>(), new ArrayList<>()));
       (comes ? edits.get(course).come() : edits.get(course).gone()).add(placement);
-      if (placement.detour() == null) return;
+      if (placement.detour() == null && placement.displaced() == null) return;
     }
     hasUnusualChanged |= comes ? unusual.add(placement) : unusual.remove(placement);
   }
@@ -201,7 +204,7 @@ public final class LiveBuilder {
         own.add(Schedule.planned(detour, null).changed(List.of(), List.of(each)));
       }
     }
-    return new Live.Detours(own, new Visits(own, schedules.length), newest.keySet());
+    return new Live.Detours(own, new Visits(own, schedules.length), newest);
   }
 
   private boolean isOutranked(Placement placement) {

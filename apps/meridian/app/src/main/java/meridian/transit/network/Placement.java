@@ -8,8 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param order among several with one subject, the highest counts
  * @param run null if it is cancelled
  * @param detour the run's own course, unless it keeps to a planned one
+ * @param displaced the planned run for which this one stands, if its trip keeps only a headway
  */
-record Placement(long order, Subject subject, int day, @Nullable Run run, @Nullable Course detour) {
+record Placement(
+    long order,
+    Subject subject,
+    int day,
+    @Nullable Run run,
+    @Nullable Course detour,
+    @Nullable Planned displaced) {
   /** The run that a report is about. */
   sealed interface Subject {}
 

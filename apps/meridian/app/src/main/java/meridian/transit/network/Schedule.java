@@ -149,6 +149,7 @@ public final class Schedule {
     Run[] planned = course.planned();
     @Nullable Placement[] newest = new Placement[planned.length];
     List<Run> runs = new ArrayList<>(planned.length);
+    boolean[] isDisplaced = new boolean[planned.length];
     boolean isReported = false;
     for (Placement report : reports) {
       if (report.day() != day) continue;
@@ -158,6 +159,8 @@ public final class Schedule {
       } else if (report.subject() instanceof Placement.Planned(int _, int run, int _)) {
         Placement rival = newest[run];
         if (rival == null || rival.order() < report.order()) newest[run] = report;
+      } else if (report.displaced() instanceof Placement.Planned(int _, int run, int _)) {
+        isDisplaced[run] = true;
       }
     }
     if (!isReported && plan != null) return null;
@@ -165,7 +168,8 @@ public final class Schedule {
     for (int i = 0; i < planned.length; i++) {
       Placement report = newest[i];
       if (report == null) {
-        if (ServiceDays.includes(calendars.get(planned[i].trip().calendar()), day)) {
+        if (!isDisplaced[i]
+            && ServiceDays.includes(calendars.get(planned[i].trip().calendar()), day)) {
           runs.add(planned[i]);
         }
       } else if (report.run() != null && report.detour() == null) {

@@ -8,7 +8,8 @@ import java.util.OptionalInt;
  * applies once its timetable is replaced. Text that is not given is empty.
  *
  * @param timetable its {@link Edition#lineage}
- * @param copy the id of the new trip, if this one is duplicated
+ * @param copy the id of the new trip, if this one is duplicated, and the trip's own if it is new or
+ *     an extra run is meant
  * @param day the service day, counted from 1970
  * @param start the planned first departure, in seconds of that day
  * @param madeAt in seconds since 1970; the nearest day is meant if none is given
@@ -28,9 +29,15 @@ public record TripReport(
     List<Call> calls) {
 
   /** The same, once it is known which timetable it is for. */
-  public TripReport pinned(long lineage) {
+  public TripReport pinned(long lineage, List<Call> placedCalls) {
     return new TripReport(
-        lineage, kind, trip, copy, route, direction, day, start, madeAt, delay, calls);
+        lineage, kind, trip, copy, route, direction, day, start, madeAt, delay, placedCalls);
+  }
+
+  /** The same, once it is known which of the trip's runs it is for. */
+  public TripReport renamed(Kind newKind, String newCopy, OptionalInt newStart) {
+    return new TripReport(
+        timetable, newKind, trip, newCopy, route, direction, day, newStart, madeAt, delay, calls);
   }
 
   /** How the trip stands to the timetable. */
@@ -47,7 +54,8 @@ public record TripReport(
   /**
    * One call at a stop.
    *
-   * @param sequence {@link Entry#NONE} if only the stop is given
+   * @param sequence {@link Entry#NONE} if only the stop is given; its upper half may hold doors and
+   *     delays
    * @param movedTo the stop that is used instead, such as another platform
    */
   public record Call(
