@@ -233,6 +233,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Traffic belongs to roads](traffic-belongs-to-roads.md)
 - [Reading a tag once](reading-a-tag-once.md)
 - [Staying seated](staying-seated.md)
+- [Live reports](live-reports.md)
 - [A family of spaces](a-family-of-spaces.md)
 - [A lost region must cost only its own lookups](lost-region.md)
 - [One account for a service](one-account-for-a-service.md)

@@ -130,7 +130,7 @@ What they measured is in the [known issues](../docs/known-issues.md), or mended.
 - **Admission.** One HTTP caller's write without triggers may wait behind another's at the gate. A read with a timeout under 250 ms may get no goal. A pin waits for one replica only, which may be why cursors expired in cuts and drains.
 - **Backups.** `S3Target.list` needs sorted keys, which Amazon's directory buckets are thought to lack. A restore of an old instant may race with the follower that deletes it. About 31 promotions in a row pass for a loss. Merged tuples' timers may be late after a promotion.
 - **Constants.** Since 0.7.0, `ByteBuffer.wrap(BYTES).hasArray()` is false over a constant, and two `values()` of a constant map are not equal (measured).
-- **Meridian.** Squares that are multipolygons are not walked. A `NEW` trip with an unknown route is accepted (measured), and so is a `DUPLICATED` one without its properties. Regions can be very uneven: four had caches of 10 to 104 MiB (measured).
+- **Meridian.** Squares that are multipolygons are not walked. A `NEW` trip with an unknown route is accepted (measured). Regions can be very uneven: four had caches of 10 to 104 MiB (measured).
 
 ## The testers of 0.8.0
 

@@ -10,11 +10,12 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | Scripts | Cause, and an idea |
 |---|---|
 | `van-obeys-hgv-tags` | A profile that is like the truck inherits its access keys, whatever it weighs. |
-| `cancelled-extra-cancels-planned-trip`, `second-extra-run-erases-first`, `loop-report-lands-on-first-pass`, `new-trip-loses-scheduled-stops`, `live-pickup-rule-ignored`, `no-data-makes-late-bus-jump` | `Placer` guesses a report's run, and `Forecast` thins its calls out. Name the run by timetable, trip, day and start. Take its calls from the plan or the message, and lay times and doors over them. |
 | `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
 | `feed-that-never-runs-loads` | The loader does not ask whether any service has a day. |
 | `used-row-never-expires` | `ExpiredRows.expire` spares a row whose lock is held, and `Locks.release` hands it straight to the next in line. A write queues for the lock, and an expiry should too. |
 | `write-starves-at-busy-row` | Since abandoned calls leave the queues, `WaitingCalls.endHolds` takes out a call that waits for a key even if it is still wanted, and its next copy joins the end. Rounds keep their places. It is worse than in 0.7.0. |
+| `shorter-expiry-stops-space` | `ExpiryCheck.onHeld` exports the whole bag inside the hold. Each leader could tell its oldest tuple's age. New since 0.7.0. |
+| None: "only blackboard-client may do this" | `Deployer.judgeAndCommit` can go on in a pool's thread, and `ExpiryCheck.leadOf` then sets a timer off the client's loop. New since 0.7.0. |
 | `gather-takes-paused-timers-triggers` | What [a pause only delays](a-pause-only-delays.md) leaves. |
 | `rerun-release-loses-closure` | The next command [does not continue an unfinished round](traffic-belongs-to-roads.md), so the road's traffic is a leftover. |
 | `car-passes-bus-gate-at-lights` | `Barriers.isForThoseWhoCross` takes the access tags of any light for a crossing's. New since 0.7.0. |
@@ -38,6 +39,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 
 | Script | Cause, and an idea |
 |---|---|
+| `added-edges-outgrow-small-node` | It gave no verdict in three runs on a crowded machine, nor in one on 0.7.0, since the node refused the edges as full. |
 | `drain-loses-partition-zero` | [Its file](bugs/drain-loses-partition-zero.md) has the designs. |
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md), and no replica is left to catch up from. No design is small. |
 | `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |

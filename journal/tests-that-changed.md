@@ -245,3 +245,5 @@ Three testers, all models that had written none of the changes, read the differe
 | `drain-loses-partition-zero` | It gave no verdict when its write's idempotency key had its home on a lost partition, so it sends none. | Not yet read. |
 | `GtfsFeedTest.aFaultIsNamedWithItsFileAndLine` | Its two cases with bad times moved to a test in which one such trip is a warning, and two refuse the feed. | Not yet read. |
 | `JourneyCheck`, `Vehicles`, `RandomJourneysTest` | In the model, a forbidding rule no longer binds a first or last walk, riders can stay seated past a closed door, and a duplicate lacks its original's rules. There are four more towns, and the first eight are unchanged. | Not yet read. |
+| `TransitTest.reportsMayEndADelay…` | It is now `reportsMayLackData…`. `NO_DATA` keeps a delay, and an early bus leaves the stop before earlier, so two expected times changed. | Not yet read. |
+| `Vehicles`, with `ReportForms` | It restates the same truths in random forms. A vehicle that makes a hop in under half its planned time now states both ends, since the old sparse form fails under the new rule. | Not yet read. |

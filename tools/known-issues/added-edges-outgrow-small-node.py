@@ -13,7 +13,7 @@ def main() -> bool:
     serve()
     fill_another_space()
     count = 50 if CONTROL else 3000
-    while (status := add_far_edges(count, 1800)) in (413, 503) and count:
+    while (status := add_far_edges(count, 1800)) == 413:
         count = count * 4 // 5
     say(count, "edges got", status)
     assert status == 200 and count > 0

@@ -1,14 +1,10 @@
 #!/usr/bin/env python3
-# Tasks of 192 partitions queue for one row, each partition for a tenth of a second. Passes if a
-# command can still read it and write it. CONTROL=1 has 16 partitions, so the line is shorter than 5
-# s.
-# It can pass by chance.
+# Tasks of 32 partitions queue for one row, and each takes about half a second. Passes if a write of
+# that row, repeated for a minute, gets through. CONTROL=1 has two partitions, so the line is short.
 
 import time
 
 from harness.cluster import CONTROL, Cluster, main
-from harness.outage import each
-
 
 PROGRAM = """record Model(long id, long n) {}
 record Job(long id, long rounds) {}
@@ -22,18 +18,24 @@ public void define(Rules r) {
         model.set(new Model(0, model.get().n() + (x == 42 ? 2 : 1)));
       });
 }"""
-COMMANDS = [("read", "Model", "--key", "0"), ("write", "Model", '[{"id": 0, "n": 0}]')]
 
 
 def test(folder: str) -> bool:
-    with Cluster(folder, nodes=1, heap="900m", cores=3) as c:
-        assert c.deploy("s", PROGRAM, 16 if CONTROL else 192)[0] == 200
-        c.write("s", "Model", [{"id": 0, "n": 0}])
-        c.write("s", "Job", [{"id": i, "rounds": 3_000_000} for i in range(1, 40000)])
+    with Cluster(folder, nodes=1) as c:
+        assert c.deploy("s", PROGRAM, 2 if CONTROL else 32)[0] == 200
+        row = [{"id": 0, "n": 0}]
+        c.write("s", "Model", row)
+        c.write("s", "Job", [{"id": i, "rounds": 250_000_000} for i in range(1, 1000)])
         time.sleep(15)
-        results = each(lambda words: c.cli(*words, "--space", "s"), COMMANDS * 2)
-        print(results)
-        return any(code for code, _ in results)
+        end = time.time() + 60
+        while time.time() < end:
+            status, reply = c.call("POST", "/v1/spaces/s/tuples/Model", row, key="one")
+            print(status, reply)
+            if status == 200:
+                return False
+            assert status in (429, 503)
+            time.sleep(1)
+        return True
 
 
 main(test)
