@@ -63,8 +63,12 @@ final class Barriers {
     if (!tags.getOrDefault("barrier", "no").matches("no|kerb")) {
       return false;
     }
+    // A light without a crossing may be a bus gate.
+    if ("traffic_signals".equals(tags.get("highway"))) {
+      return !profile.drives() || !tags.getOrDefault("crossing", "no").equals("no");
+    }
     // Over rails, the path is the crossing itself. Whoever may not ride there can push.
-    return tags.getOrDefault("highway", "").matches("crossing|traffic_signals")
+    return isCrossing(tags)
         || (tags.getOrDefault("railway", "").matches("(tram_)?crossing")
             && !profile.walks()
             && !key.startsWith("access"));

@@ -35,14 +35,16 @@ final class Condition {
     if (ALWAYS.matcher(term).matches()) {
       return Optional.of(Access.OPEN);
     }
-    Matcher comparison = COMPARISON.matcher(term);
-    if (comparison.matches()) {
-      return compare(comparison, profile.size());
-    }
-    return Arrays.stream(term.split("[;,]|\\s+or\\s+", -1))
-        .map(Access::of)
-        .filter(purpose -> purpose == Access.LOCAL || purpose == Access.PRIVATE)
+    return Arrays.stream(term.split("\\s*(;|,(?!\\d)|\\sor\\s)\\s*", -1))
+        .flatMap(choice -> tripsOfChoice(choice, profile).stream())
         .min(Comparator.naturalOrder());
+  }
+
+  private static Optional<Access> tripsOfChoice(String choice, Profile profile) {
+    Matcher comparison = COMPARISON.matcher(choice);
+    return comparison.matches()
+        ? compare(comparison, profile.size())
+        : Optional.of(Access.of(choice)).filter(it -> it == Access.LOCAL || it == Access.PRIVATE);
   }
 
   private static Optional<Access> compare(Matcher comparison, Profile.Size size) {
@@ -61,6 +63,6 @@ final class Condition {
       return Optional.empty();
     }
     String sign = measure < amount ? "<" : measure > amount ? ">" : "=";
-    return Optional.of(comparison.group(2).contains(sign) ? Access.OPEN : Access.CLOSED);
+    return Optional.of(measure > 0 && comparison.group(2).contains(sign) ? Access.OPEN : Access.CLOSED);
   }
 }

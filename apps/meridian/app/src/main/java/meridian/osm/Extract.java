@@ -34,7 +34,7 @@ final class Extract {
   private final Profile profile;
   private final Report report;
   private final LongHashSet targets = new LongHashSet();
-  private final LongHashSet targetsClosedToCars = new LongHashSet();
+  private final LongHashSet closedTargets = new LongHashSet();
   private long nodesNamed;
 
   Extract(
@@ -72,9 +72,12 @@ final class Extract {
             .formatted(file.getFileName(), kind, id));
   }
 
-  /** For a way that an {@code only_*} leads to: whether the file has it, and no car may use it. */
-  boolean isClosedToCars(long way) {
-    return targetsClosedToCars.contains(way);
+  /**
+   * For a way that an {@code only_*} leads to: whether the file has it, and the shipped car may not
+   * use it. Whoever does not drive is judged by itself, since its side path leaves at such places.
+   */
+  boolean isClosedTarget(long way) {
+    return closedTargets.contains(way);
   }
 
   private void noteIgnoredTags(String kind, Elements.Head head) {
@@ -180,7 +183,7 @@ final class Extract {
 
   private final class SecondPass implements Elements {
     private final Pace pace;
-    private final WayUses forCars = new WayUses(ProfileFile.car().profile());
+    private final WayUses forTargets = new WayUses(profile.drives() ? ProfileFile.car().profile() : profile);
     private long nodeCount;
 
     SecondPass(Pace pace) {
@@ -217,8 +220,8 @@ final class Extract {
     @Override
     public void way(Head head, long[] nodes) {
       if (targets.contains(head.id())
-          && forCars.of(head.tags()).map(WayUse::isClosed).orElse(true)) {
-        targetsClosedToCars.add(head.id());
+          && forTargets.of(head.tags()).map(WayUse::isClosed).orElse(true)) {
+        closedTargets.add(head.id());
       }
       if (!roads.reconcile(head, Arrays.hashCode(nodes))) {
         throw ambiguous("way", head.id());

@@ -51,14 +51,14 @@ record PlacedRestriction(
 
   /**
    * Such a rule is for others, or is older than the roadworks, since no car could obey it. One that
-   * only this profile cannot obey is sound, and still bans the other turns.
+   * only a larger vehicle cannot obey is sound, and still bans the other turns.
    */
   private boolean leadsOnlyToClosedWays(Extract extract) {
     return rule.isOnly()
         && rule.to().length > 0
         && Arrays.stream(rule.to())
             .allMatch(
-                way -> extract.isClosedToCars(way) && lines.getOrDefault(way, List.of()).isEmpty());
+                way -> extract.isClosedTarget(way) && lines.getOrDefault(way, List.of()).isEmpty());
   }
 
   private int someVertex() {

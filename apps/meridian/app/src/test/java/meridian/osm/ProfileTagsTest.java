@@ -84,6 +84,8 @@ class ProfileTagsTest {
           maxheight:legal=3.8 > OO CC OO OO
           maxheight=3m80 > OO CC OO OO
           hgv=local > OO LL OO OO
+          'access:conditional=no @ (weight>60 OR length>12)' > OO CC OO OO
+          'access:conditional=no @ (weight<3.5)' > CC OO OO OO
           motorcar:lanes=no|no > CC CC OO OO
           goods:lanes:forward=no > OO CO OO OO
           motorcar=no,hour_on=07:00 > OO OO OO OO
@@ -150,6 +152,8 @@ class ProfileTagsTest {
           highway=crossing,bicycle=no,foot=no,motor_vehicle=no > O O O O
           highway=crossing,barrier=gate,access=no > C C C C
           highway=traffic_signals,bicycle=no > O O O O
+          highway=traffic_signals,motor_vehicle=no > C C O O
+          highway=traffic_signals,crossing=traffic_signals,motor_vehicle=no > O O O O
           railway=crossing,bicycle=no,foot=no > O O O C
           railway=crossing,access=no > C C C C
           barrier=gate,maxweight=7.5,maxweight:conditional=none @ delivery > O P O O

@@ -131,6 +131,22 @@ class ProfilesTest {
   }
 
   @Test
+  void anOnlyTurnIntoARoadWithoutBikesLeavesThemItsSidePath() throws Exception {
+    MapText street =
+        new MapText()
+            .node(1, 0, 0, "")
+            .node(2, 2, 0, "")
+            .node(3, 6, 0, "")
+            .node(4, 4, 1, "")
+            .way(1, "highway=primary,oneway=yes", 1, 2)
+            .way(2, "highway=primary,bicycle=use_sidepath", 2, 3)
+            .way(3, "highway=cycleway", 2, 4, 3)
+            .restriction("restriction=only_straight_on", "from:w1 via:n2 to:w2");
+    rig.load(ProfileFile.named("bike"), start(street), _ -> {});
+    assertThat(route("bike", 1, 3).at("/path/2").asLong(0)).isEqualTo(4);
+  }
+
+  @Test
   void aCopyFromARunThatTheCarHasNotReachedIsReplaced() throws Exception {
     rig.load(TRUCK, start(town("")), _ -> {});
     var cluster = rig.node.client();
