@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.util.function.BooleanSupplier;
 import blackboard.core.engine.execution.Emissions;
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.execution.Runner;
@@ -359,6 +360,16 @@ public final class Engine {
               locks.release(claim[0]);
             });
     return () -> locks.release(claim[0]);
+  }
+
+  /** Each call of the result tells whether the keys' lines have moved since the last. */
+  public BooleanSupplier watchLines(Collection<Spot> spots) {
+    long[] seen = {locks.turns(spots)};
+    return () -> {
+      long before = seen[0];
+      seen[0] = locks.turns(spots);
+      return seen[0] != before;
+    };
   }
 
   /** Those of a write's keys at which it might overtake a trigger that could fire. */

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import java.util.function.BooleanSupplier;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Signal;
 import blackboard.wire.space.Position;
@@ -46,8 +47,8 @@ final class Call {
   /** While it queues for keys or triggers, gives up its place there. */
   Runnable leaveQueue = () -> {};
 
-  /** Whether that place is behind triggers. */
-  boolean followsTriggers;
+  /** Whether that place is worth keeping, since what is ahead of it may be only a backlog. */
+  BooleanSupplier getsAhead = () -> false;
 
   /** What an explain has found in its earlier stretches. */
   List<Reply.Explanation> explained = List.of();

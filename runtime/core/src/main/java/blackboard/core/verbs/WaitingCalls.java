@@ -50,7 +50,7 @@ final class WaitingCalls {
     boolean queued = forKeys.remove(call);
     bytesForKeys -= queued ? call.sizeBytes : 0;
     call.leaveQueue = () -> {};
-    call.followsTriggers = false;
+    call.getsAhead = () -> false;
     return queued;
   }
 
@@ -89,7 +89,7 @@ final class WaitingCalls {
 
   /**
    * Hands over the calls that have queued for too long, and returns when the next will have. A
-   * backlog of triggers may be long without any fault, so a call stays behind it while it is
+   * backlog of triggers, or a line that moves, may be long without any fault, so a call stays behind it while it is
    * wanted.
    */
   long endHolds(Predicate<Call> isWanted, Consumer<Call> answer) {
@@ -100,7 +100,7 @@ final class WaitingCalls {
         return holds.element().endMillis;
       }
       holds.remove();
-      if (queues && call.followsTriggers && isWanted.test(call)) {
+      if (queues && call.getsAhead.getAsBoolean() && isWanted.test(call)) {
         limitHold(call);
       } else if (queues) {
         forRun.remove(call);

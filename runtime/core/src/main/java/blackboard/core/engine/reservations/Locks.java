@@ -37,6 +37,9 @@ public final class Locks {
     /** Whether the key changed while held, which its holder cannot have seen. */
     boolean touched;
 
+    /** How often it has passed to the next in line. */
+    long turns;
+
     Line(Claim holder) {
       this.holder = holder;
     }
@@ -93,11 +96,22 @@ public final class Locks {
       } else {
         line.holder = line.behind.remove();
         line.touched = false;
+ line.turns++;
         if (--line.holder.linesToWait == 0) {
           granted.add(line.holder);
         }
       }
     }
+  }
+
+  /** A count that grows while any of these keys' lines moves, for as long as one waits in them. */
+  public long turns(Collection<Spot> spots) {
+    long turns = 0;
+    for (Spot spot : spots) {
+      Line line = lines.get(spot);
+      turns += line == null ? 0 : line.turns;
+    }
+    return turns;
   }
 
   public boolean hasGranted() {
