@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +46,45 @@ class AbandonedCallsTest {
   }
 
   private final Script script = new Script(5, PARTITIONS, BANK);
+
+  @Test
+  void aCallKeepsItsPlaceInALineOfEightSecondsThatMoves() {
+    assertThat(readAtAHub(20)).isCompleted();
+  }
+
+  /** The client sends it again after ten seconds, and that copy joins the end. */
+  @Test
+  void knownIssueACallStarvesInALineOfOverTenSeconds() {
+    assertThat(readAtAHub(40)).isCompletedExceptionally();
+  }
+
+  private static CompletableFuture<?> readAtAHub(int slowness) {
+    int partitions = 64;
+    var hub =
+        new Script(
+            3,
+            partitions,
+            (Program)
+                rules -> {
+                  var ids = rules.ranged(partitions);
+                  var accounts = rules.table(Account.class, ids, Account::id);
+                  var jobs = rules.bag(Job.class, ids, Job::id);
+                  rules
+                      .rule("again", jobs)
+                      .with(accounts.slot(_ -> 0L))
+                      .fire((job, account, out) -> {
+                        account.set(new Account(0, new byte[1]));
+                        out.emit(jobs, job);
+                      });
+                });
+    hub.cluster.nodes().forEach(node -> node.slowDownWorkers(slowness));
+    hub.await(hub.space.write(LongStream.range(0, partitions).mapToObj(Job::new).toList()));
+    hub.runFor(20 * SECONDS);
+
+    var read = hub.space.read(Match.of(Account.class).at(0L));
+    while (!read.isDone()) hub.runFor(SECONDS);
+    return read;
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})

@@ -63,6 +63,7 @@ final class Condition {
       return Optional.empty();
     }
     String sign = measure < amount ? "<" : measure > amount ? ">" : "=";
-    return Optional.of(measure > 0 && comparison.group(2).contains(sign) ? Access.OPEN : Access.CLOSED);
+    return Optional.of(
+        measure > 0 && comparison.group(2).contains(sign) ? Access.OPEN : Access.CLOSED);
   }
 }

@@ -183,7 +183,8 @@ final class Extract {
 
   private final class SecondPass implements Elements {
     private final Pace pace;
-    private final WayUses forTargets = new WayUses(profile.drives() ? ProfileFile.car().profile() : profile);
+    private final WayUses forTargets =
+        new WayUses(profile.drives() ? ProfileFile.car().profile() : profile);
     private long nodeCount;
 
     SecondPass(Pace pace) {

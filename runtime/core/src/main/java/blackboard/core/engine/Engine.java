@@ -1,6 +1,5 @@
 package blackboard.core.engine;
 
-import java.util.function.BooleanSupplier;
 import blackboard.core.engine.execution.Emissions;
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.execution.Runner;
@@ -47,6 +46,7 @@ import blackboard.wire.space.TraceEvent;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import java.util.function.BooleanSupplier;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Signal;
 import blackboard.wire.space.Position;
@@ -9,6 +8,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call. Two with the same request are still two. */

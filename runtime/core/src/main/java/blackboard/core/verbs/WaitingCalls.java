@@ -89,8 +89,8 @@ final class WaitingCalls {
 
   /**
    * Hands over the calls that have queued for too long, and returns when the next will have. A
-   * backlog of triggers, or a line that moves, may be long without any fault, so a call stays behind it while it is
-   * wanted.
+   * backlog of triggers, or a line that moves, may be long without any fault, so a call stays
+   * behind it while it is wanted.
    */
   long endHolds(Predicate<Call> isWanted, Consumer<Call> answer) {
     while (!holds.isEmpty()) {

@@ -96,7 +96,7 @@ public final class Locks {
       } else {
         line.holder = line.behind.remove();
         line.touched = false;
- line.turns++;
+        line.turns++;
         if (--line.holder.linesToWait == 0) {
           granted.add(line.holder);
         }
