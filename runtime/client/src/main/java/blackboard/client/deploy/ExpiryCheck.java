@@ -106,7 +106,7 @@ final class ExpiryCheck {
             Futures.all(
                 map.control().replicas().stream()
                     .flatMap(node -> map.member(node).stream())
-                    .map(this::leadOf)
+                    .map(node -> client.onLoop(() -> leadOf(node)))
                     .toList()))
         .thenApply(leads -> {
           long[] known = leads.stream().flatMapToLong(OptionalLong::stream).sorted().toArray();
