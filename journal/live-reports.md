@@ -36,3 +36,8 @@ Live headsigns are text, and have no such place.
 ## Left as it was
 
 A new trip on an unknown route is served without a route, since the vehicle does run.
+
+## Cost
+
+Posting 2,000 entities with 40,000 calls by `stop_id`, and then asking for a fresh journey, took 345 and 410 ms, against 203 and 219 ms in 0.7.0 (medians of 15, on a busy machine).
+That covers every change since 0.7.0, and was not profiled. `Passes.byStop` is a suspect, since it scans the whole pattern for each call.

@@ -5,4 +5,4 @@
 - **Cause.** Without `stop_sequence`, the first pass of the stop was taken, whatever the time.
 - **Fix.** `Passes` chooses the passes that keep the report's order and fit its times best. See [the design](../live-reports.md).
 - **Test.** `LiveReportsTest.aLoopsReportLandsOnThePassThatItsTimeFits`.
-- **Cost.** A search, only for reports that name a stop which is passed twice.
+- **Cost.** Each call without `stop_sequence` scans its whole pattern. The design has the timing.
