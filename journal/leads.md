@@ -159,3 +159,21 @@ What they measured is in the [known issues](../docs/known-issues.md), or mended.
 - `replicas_short` compares with the present voters, so no alert fires for a cluster that a removal has left with one or two nodes.
 - `blackboard credentials` overwrites an `https.p12` of another authority without a word.
 - Not tried: a power cut of a target, S3, the autoscaler, and a roll at a high rate.
+
+**The fixes of the runtime**
+
+- In a mixed cluster, a leader of 0.7.0 does not clear a parked write's note, so a later retry may still undo a write. `UnparkWrites.unpark` counts an overtaken write as retried.
+- An `await` that is repeated at its goal, in tiers with timers, may need a run beyond it. The receipts of `Rehome`, and the notes of discarded parked writes, are never removed.
+- Just at a finalize, a follower's point may name level 7 and hold rows of level 8, since `Follower.read` waits only 200 ms for the map.
+- A `promote` that timed out cannot be taken back, and one with `--force` beside it overwrites its word. A later `promote` of a promoted space prints "serves" however old that is.
+- A standby's refill counts its old hidden space's room. In a paused copy in runs, `await` may say "finished" beside a completion's outputs.
+- A healthy mirror may count as absent when 16 versions follow a quiet spell, and then read gaps.
+- Not tried on real processes: goals, parked writes, rules that see a job in its pause, S3, a full target, `--keep`, keyed takes after a restore, and the followers' memory.
+
+**The fixes of Meridian**
+
+- While the car has lost a road and the truck has yet to gain it, `open` is rejected as unknown, and the truck then gains the road closed.
+- Each repeat of a large real-time message writes new pieces, which stay for an hour. One that is parked and retried after that has lost them.
+- A first `load --profile` that is refused before finalize has already written its profile's row.
+- `/ready` looks only at the car's link, so a lagging profile or timetable passes it.
+- Not tried: Kafka readers, accepted losses, large maps, and faults of nodes during a roll.

@@ -13,14 +13,12 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
 | `feed-that-never-runs-loads` | The loader does not ask whether any service has a day. |
 | `used-row-never-expires` | `ExpiredRows.expire` spares a row whose lock is held, and `Locks.release` hands it straight to the next in line. A write queues for the lock, and an expiry should too. |
-| `write-starves-at-busy-row` | Since abandoned calls leave the queues, `WaitingCalls.endHolds` takes out a call that waits for a key even if it is still wanted, and its next copy joins the end. Rounds keep their places. It is worse than in 0.7.0. |
+| `write-starves-at-busy-row` | `WaitingCalls.endHolds` takes a call out of a key's line after a while, and its next copy joins the end. Rounds keep their places. Clients' calls could go ahead of rounds. |
 | `shorter-expiry-stops-space` | `ExpiryCheck.onHeld` exports the whole bag inside the hold. Each leader could tell its oldest tuple's age. New since 0.7.0. |
-| None: "only blackboard-client may do this" | `Deployer.judgeAndCommit` can go on in a pool's thread, and `ExpiryCheck.leadOf` then sets a timer off the client's loop. New since 0.7.0. |
 | `gather-takes-paused-timers-triggers` | What [a pause only delays](a-pause-only-delays.md) leaves. |
 | `rerun-release-loses-closure` | The next command [does not continue an unfinished round](traffic-belongs-to-roads.md), so the road's traffic is a leftover. |
-| `car-passes-bus-gate-at-lights` | `Barriers.isForThoseWhoCross` takes the access tags of any light for a crossing's. New since 0.7.0. |
-| `only-turn-strands-cyclist` | `PlacedRestriction.leadsOnlyToClosedWays` drops a rule only if the shipped car may not use its target, also for profiles that do not drive. New since 0.7.0. |
 | None: a lagging service with `write` stays ready | `Twins.call` writes an `Outpost`, which that role may not, and the refusal is swallowed. The call needs a record of its own. |
+| `cut-off-service-stays-ready` | `Twins.call` needs the cluster to learn of a twin, and without it a service cannot tell a cut from an outage. A fix needs services that know each other. |
 | `refused-write-fails-other-writes`, `refused-output-completes-other-leases`, `refused-write-stops-kafka-in`, `held-write-fails-other-writes` | Callers who share a request in `Writes.Lane` share its fate. Judge `refuseWrites` where the constructor is judged, halve a refused request, and move turns at a held key to a side lane. Never split after a timeout. `Appender` also skips the `WriteGate`, so a Kafka backlog shuts writers out. |
 | `admitted-write-saved-in-part`, `saved-write-repeat-is-busy`, `write-outlasts-timeout` | `Admission.grant` gives room that `refuses` will not honour. `AsyncSpace.write` passes the gate before it looks its key up, and `Space.whenThereIsRoom` gives each try the whole timeout. |
 | `one-waiting-task-stops-others` | A leader has one round under way for each set of partitions, and `Rounds` calls off only widened ones. So a lone round that queues behind a held key occupies its set for the whole outage. |
@@ -41,7 +39,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 |---|---|
 | `added-edges-outgrow-small-node` | It gave no verdict in three runs on a crowded machine, nor in one on 0.7.0, since the node refused the edges as full. |
 | `drain-loses-partition-zero` | [Its file](bugs/drain-loses-partition-zero.md) has the designs. |
-| `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md), and no replica is left to catch up from. No design is small. |
+| `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md), and no replica is left to catch up from. No design is small. A pause of 3 s is enough after a quiet spell, since `Snapshots.hasStayedBefore` counts an anchor's 5 s from when it was placed, and not from the next version. |
 | `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |
 | `page-expires-after-checkpoint` | [A replica cannot replay a version from before its checkpoint](bugs/page-expires-in-restart.md). A fix was undone, since it filled disks. |
 | `old-copies-on-majority` | [They can equal what a power cut leaves](telling-an-old-copy.md#what-cannot-be-told). |

@@ -8,6 +8,13 @@ A find that is mended has a file in [bugs](bugs), and the others are [open](open
 | The core | 0.7.0 | 45 | 7 | Five stop work beside a lost partition, and two break the limit on a task's time. |
 | Clients and connectors | 0.7.0 | 40 | 8 | Two losses, a wrong answer, two crashes and three that stop work. All but one are in the Kafka connectors. |
 | The operator's tools | 0.7.0 | 41 | 8 | Five losses, two wrong answers and a minor one. Four are in the standby. |
+| The fixes of backups, pauses and tokens | The fixes | Not recorded | 3 | Two losses that the fixes had left, and a new way to stop work. |
+| The fixes of expiry, doubt and calls | The fixes | Not recorded | 4 | Two rows that never expire, and two ways to stop writes. Three came or grew with the fixes. |
+| The fixes of Meridian's roads and timetables | The fixes | Not recorded | 3 | A loss that a fix had left, and two wrong routes that a fix had brought. |
+| The fixes of mirrors and memory | The fixes | Not recorded | 3 | Two services that wrongly stay ready, and a hang. The fixes had left all three. |
+
+Of the second four's 13 finds, six came or grew with a fix. Adapting one of their scripts showed one more: a deploy that checked an expiry could fail, since it set a timer from the wrong thread.
+Nobody but their authors has tried the fixes of those finds, or those of GTFS feeds and live reports.
 
 ## What held
 
@@ -27,3 +34,10 @@ A find that is mended has a file in [bugs](bugs), and the others are [open](open
 - Car, truck, foot and timetables were equal after a promotion between two secured clusters. Twelve of 13 states from within a release were restored rightly, and the other led to a find.
 - Two rolls with scaling lost or doubled none of 145,100 transfers, and six backups had the right sum.
 - An expired certificate was renewed without a restart, and eight of the shipped alerts became active in a real Prometheus when they should.
+
+**The fixes,** each in one run.
+
+- Followers, standbys and files of both releases, crosswise through a roll and a finalize, gave the right rows in 17 restores and three promotions. A standby outlasted an outage, a stall, a lost target and an emptied disk.
+- Three recorded histories had 66,809 calls and 49 faults, two of them through rolls to and from 0.7.0. They broke no promise but by known bugs: nine expiries while a node of 0.7.0 ran, and one cursor.
+- Car, truck, foot and timetables went forward, back, forward and through finalize, with five releases. None of about 5,300 requests got a wrong answer or an error.
+- Six mirrors showed about 7,300 views through pauses, kills and an upgrade, none wrong or stale. All 1,321 answers of regional services of both releases equalled Dijkstra's.

@@ -216,7 +216,7 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 
 ## Changed for 0.8.0
 
-Three testers, all models that had written none of the changes, read the differences. They ran none of the tests. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
+Four testers, all models that had written none of the changes, read the differences. They ran only one script. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
 
 | Test | What changed | Second reader |
 |---|---|---|
@@ -238,10 +238,11 @@ Three testers, all models that had written none of the changes, read the differe
 | `ProfilesTest.aRoadThatNoProfileHasLoses…` | A node moves 420 m and not 1,049 m, which now makes another road, as it always did for the car. | As strict. |
 | `ProfilesTest.aRowWaitsUntil…`, `SharedFeedTest.race` | A release now moves side roads itself, so the first kills its loader at the switch, and the second races there. | As strict, but **the second covers less:** its random steps no longer meet an unsettled switch. |
 | `FeedsFixtureTest.aCarTurnsRoundAtAClosureOnAMapOfAnyRelease` | The mark `LacksTurnarounds` now stays for the map of 0.5.0, and status must name it. | Stricter. |
-| `PushedChangesTest` | Its list of reads leaves out the pins of anchors, and releases of pins. | Not yet read. |
-| `lagging-region-refuses-stale` | Its old case now races, so it pauses the service for 60 posts in place of 15. | Not yet read. |
-| `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. | Not yet read. |
-| `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. | Not yet read. |
+| `PushedChangesTest` | Its list of reads leaves out the pins of anchors, and releases of pins. | As strict for fetches and changes. It no longer bounds the number of pins. |
+| `lagging-region-refuses-stale` | Its old case raced, so its pause grew from 15 posts to 60. | **Not as strict:** it hid that a pause of 3 s is enough after a quiet spell. It now has that reader's case. No script holds the short pause that passes. |
+| `cache-leaves-out-segments` | The script of the mended bug became a case of `MapsHeapTest`. | **Weaker:** it bounds the count's growth, and no longer compares it with the live heap. |
+| `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. | As strict. |
+| `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. | Stricter in its calls, but it runs no node. |
 | `drain-loses-partition-zero` | It gave no verdict when its write's idempotency key had its home on a lost partition, so it sends none. | Not yet read. |
 | `GtfsFeedTest.aFaultIsNamedWithItsFileAndLine` | Its two cases with bad times moved to a test in which one such trip is a warning, and two refuse the feed. | Not yet read. |
 | `JourneyCheck`, `Vehicles`, `RandomJourneysTest` | In the model, a forbidding rule no longer binds a first or last walk, riders can stay seated past a closed door, and a duplicate lacks its original's rules. There are four more towns, and the first eight are unchanged. | Not yet read. |

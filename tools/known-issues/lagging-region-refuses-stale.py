@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# One regional service is paused for over ten seconds, and every node then stops. Its stale=ok lookups
-# must go on. CONTROL=1 leaves the pause out.
+# After 8 s without a run, one regional service is paused for about 3 s, and every node then stops.
+# Its stale=ok lookups must go on. CONTROL=1 has the same pause, with steady runs before it.
 
 import subprocess
 import time
@@ -51,17 +51,24 @@ def test(folder):
         urls = [f"/v1/route?from={ends[a]}&to={ends[3 - a]}&stale=ok" for a in (1, 2)]
         for url in urls:
             c.must("GET", url, node=1)
-        if not CONTROL:
-            c.signal(1, "SIGSTOP")
-        for n in range(60):
+
+        def run(n):
             c.must("POST", "/v1/origins", f"o,{ends[2]},{n + 1}\n", node=2)
-            time.sleep(0.2)
-        time.sleep(1)
+            time.sleep(0.03)
+
+        for n in range(16):
+            if CONTROL:
+                run(100 + n)
+            time.sleep(0.5)
+        c.signal(1, "SIGSTOP")
+        for n in range(24):
+            run(n)
+        time.sleep(0.7)
         c.kill(0)
         c.signal(1, "SIGCONT")
-        for _ in range(3):
-            time.sleep(4)
-            got = [c.call("GET", url, node=i, timeout=10) for i in (1, 2) for url in urls]
+        for _ in range(2):
+            time.sleep(3)
+            got = [c.call("GET", url, node=i, timeout=4) for i in (1, 2) for url in urls]
             print(got)
         return any(status != 200 for status, _ in got)
 
