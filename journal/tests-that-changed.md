@@ -248,3 +248,4 @@ Four testers, all models that had written none of the changes, read the differen
 | `JourneyCheck`, `Vehicles`, `RandomJourneysTest` | In the model, a forbidding rule no longer binds a first or last walk, riders can stay seated past a closed door, and a duplicate lacks its original's rules. There are four more towns, and the first eight are unchanged. | Not yet read. |
 | `TransitTest.reportsMayEndADelay…` | It is now `reportsMayLackData…`. `NO_DATA` keeps a delay, and an early bus leaves the stop before earlier, so two expected times changed. | Not yet read. |
 | `Vehicles`, with `ReportForms` | It restates the same truths in random forms. A vehicle that makes a hop in under half its planned time now states both ends, since the old sparse form fails under the new rule. | Not yet read. |
+| `PausesOnlyDelayTest` | One of its programs has a third flag, which the earlier case leaves off. | Not yet read. |
