@@ -57,17 +57,26 @@ class TimetablesHeapTest {
         .asString();
   }
 
-  static long liveBytes(Shell.Served service) throws IOException {
+  private static String histogram(Shell.Served service) throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     Process counting =
         new ProcessBuilder(jcmd, "" + service.process().pid(), "GC.class_histogram").start();
-    String[] words =
-        new String(counting.getInputStream().readAllBytes(), UTF_8).strip().split("\\s+", -1);
-    return Long.parseLong(words[words.length - 1]);
+    String text = new String(counting.getInputStream().readAllBytes(), UTF_8).strip();
+    assertThat(counting.onExit().join().exitValue()).as(text).isZero();
+    return text;
   }
 
+  private static long liveBytes(String histogram) {
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+  }
+
+  /** Without requests, whose charges may outlast their replies for a moment. */
   private static long chargedBytes(Shell.Served service) throws IOException {
-    return (long) RegionsTest.metric(service.url(), "meridian_memory_bytes");
+    long bytes = 0;
+    for (String use : List.of("tuples", "spares")) {
+      bytes += (long) RegionsTest.metric(service.url(), "meridian_memory_bytes{use=\"" + use);
+    }
+    return bytes;
   }
 
   /** Each feed is large in another way. {@code -Dfeeds=N} tries more. */
@@ -75,15 +84,18 @@ class TimetablesHeapTest {
   void whatIsHeldIsWithinAFifthOfWhatIsCharged() throws IOException {
     LargeFeed tiny = LargeFeed.ofTrips(1, "t");
     load(tiny);
-    Shell.Served service = shell.serve("--threads 2 --warm-up 0", "-Xmx512m");
+    // A client has a thread for each core. Left to itself, jcmd waits only seconds for a listener.
+    String options = "-Xmx512m -XX:ActiveProcessorCount=32 -XX:+StartAttachListener";
+    Shell.Served service = shell.serve("--threads 2 --warm-up 0", options);
     departure(service, tiny, 0);
-    long uncharged = liveBytes(service) - chargedBytes(service);
+    long uncharged = liveBytes(histogram(service)) - chargedBytes(service);
     for (int seed = 0; seed < Integer.getInteger("feeds", 6); seed++) {
       LargeFeed feed = feed(seed);
       load(feed);
       departure(service, feed, 400);
-      assertThat(liveBytes(service) - uncharged)
-          .as("%s", feed)
+      String histogram = histogram(service);
+      assertThat(liveBytes(histogram) - uncharged)
+          .as("%s%n%.1500s", feed, histogram)
           .isCloseTo(chargedBytes(service), withinPercentage(20));
     }
   }
@@ -129,7 +141,10 @@ class TimetablesHeapTest {
   void aServiceCatchesUpWithMessagesThatTogetherOutweighItsHeap() throws Exception {
     var land = new LargeFeed(400, 0, 20, 20, 4000, 1, 0, "t");
     load(land);
-    var writer = new TransitClient(shell.serve("--threads 2 --warm-up 0", "-Xmx1g").url());
+    Shell.Served roomy = shell.serve("--threads 2 --warm-up 0", "-Xmx1g");
+    // A message would wait only seconds for the timetable.
+    departure(roomy, land, 0);
+    var writer = new TransitClient(roomy.url());
     Shell.Served reader = shell.serve("--threads 2 --warm-up 0", "-Xmx128m");
     departure(reader, land, 0);
     signal("STOP", reader);

@@ -38,6 +38,9 @@ public final class KeyRows<R> implements View<R> {
   private static final long MOST_SCRATCH_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, 32 << 20);
 
+  /** Most keys never change, so a first fetch must not leave a large buffer with every thread. */
+  private static final int MOST_FIRST_SCRATCH_BYTES = 8 << 10;
+
   private static final ThreadLocal<Output> FOR_PATCHING = ThreadLocal.withInitial(Output::new);
   private static final ThreadLocal<Output> FOR_COMPARING = ThreadLocal.withInitial(Output::new);
 
@@ -132,7 +135,8 @@ public final class KeyRows<R> implements View<R> {
         tuples[i] = Objects.requireNonNull(Objects.requireNonNull(before).search(row.row()));
       }
       // Packing is slow, and the rows that are worth it seldom change.
-      boolean exact = in.unpackedBytes() == 0 && encodesAs(tuples[i], codec, bytes, length);
+      boolean exact =
+          in.unpackedBytes() == 0 && encodesAs(tuples[i], codec, bytes, length, before == null);
       weight += in.objectBytes();
       allExact &= exact;
       if (!exact && before != null) {
@@ -169,6 +173,7 @@ public final class KeyRows<R> implements View<R> {
     byte[] odd = oddBytes.get(row);
     if (odd == null) codec.write(Objects.requireNonNull(search(row)), out);
     else out.raw(odd);
+    dropIfLarge(FOR_PATCHING, out);
     return out;
   }
 
@@ -177,17 +182,24 @@ public final class KeyRows<R> implements View<R> {
     return bytesOf(row, codec).toArray();
   }
 
-  private static boolean encodesAs(Object tuple, Codec<Object> codec, byte[] bytes, int length) {
-    Output out = empty(FOR_COMPARING);
+  private static boolean encodesAs(
+      Object tuple, Codec<Object> codec, byte[] bytes, int length, boolean isFirst) {
+    boolean isApart = isFirst && length > MOST_FIRST_SCRATCH_BYTES;
+    // A number asks for more room than it takes.
+    Output out = isApart ? new Output(length + 16) : empty(FOR_COMPARING);
     codec.write(tuple, out);
+    if (!isApart) dropIfLarge(FOR_COMPARING, out);
     return Arrays.equals(out.array(), 0, out.size(), bytes, 0, length);
   }
 
   private static Output empty(ThreadLocal<Output> scratch) {
-    if (scratch.get().array().length > MOST_SCRATCH_BYTES) scratch.remove();
     Output out = scratch.get();
     out.reset();
     return out;
+  }
+
+  private static void dropIfLarge(ThreadLocal<Output> scratch, Output used) {
+    if (used.array().length > MOST_SCRATCH_BYTES) scratch.remove();
   }
 
   public int size() {
