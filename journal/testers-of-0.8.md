@@ -8,10 +8,10 @@ A find that is mended has a file in [bugs](bugs), and the others are [open](open
 | The core | 0.7.0 | 45 | 7 | Five stop work beside a lost partition, and two break the limit on a task's time. |
 | Clients and connectors | 0.7.0 | 40 | 8 | Two losses, a wrong answer, two crashes and three that stop work. All but one are in the Kafka connectors. |
 | The operator's tools | 0.7.0 | 41 | 8 | Five losses, two wrong answers and a minor one. Four are in the standby. |
-| The fixes of backups, pauses and tokens | The fixes | Not recorded | 3 | Two losses that the fixes had left, and a new way to stop work. |
-| The fixes of expiry, doubt and calls | The fixes | Not recorded | 4 | Two rows that never expire, and two ways to stop writes. Three came or grew with the fixes. |
-| The fixes of Meridian's roads and timetables | The fixes | Not recorded | 3 | A loss that a fix had left, and two wrong routes that a fix had brought. |
-| The fixes of mirrors and memory | The fixes | Not recorded | 3 | Two services that wrongly stay ready, and a hang. The fixes had left all three. |
+| The fixes of backups, pauses and tokens | The fixes | About 15 | 3 | Two losses that the fixes had left, and a new way to stop work. |
+| The fixes of expiry, doubt and calls | The fixes | About 25 | 4 | Two rows that never expire, and two ways to stop writes. Three came or grew with the fixes. |
+| The fixes of Meridian's roads and timetables | The fixes | About 25 | 3 | A loss that a fix had left, and two wrong routes that a fix had brought. |
+| The fixes of mirrors and memory | The fixes | About 25 | 3 | Two services that wrongly stay ready, and a hang. The fixes had left all three. |
 
 Of the second four's 13 finds, six came or grew with a fix. Adapting one of their scripts showed one more: a deploy that checked an expiry could fail, since it set a timer from the wrong thread.
 Nobody but their authors has tried the fixes of those finds, or those of GTFS feeds and live reports.

@@ -216,7 +216,7 @@ So 1,000 was a wrong guess, which the whole cure misses on each seed, and 1,800 
 
 ## Changed for 0.8.0
 
-Four testers, all models that had written none of the changes, read the differences. They ran only one script. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
+Five readers, all models that had written none of the changes, read the differences. They ran only one script. [The floor](the-floor-at-7.md) names the tests of level 6 that went.
 
 | Test | What changed | Second reader |
 |---|---|---|
@@ -244,8 +244,8 @@ Four testers, all models that had written none of the changes, read the differen
 | `FullNodeTest.knownIssueASmallNodeRefuses…` | It wanted the word "leader" in a refusal whose words depend on the moment. It now asserts that the partition has no leader. | As strict. |
 | `overflow-breaks-class` | The script of the mended bug became `JdkInitializersTest`. | Stricter in its calls, but it runs no node. |
 | `drain-loses-partition-zero` | It gave no verdict when its write's idempotency key had its home on a lost partition, so it sends none. | Not yet read. |
-| `GtfsFeedTest.aFaultIsNamedWithItsFileAndLine` | Its two cases with bad times moved to a test in which one such trip is a warning, and two refuse the feed. | Not yet read. |
-| `JourneyCheck`, `Vehicles`, `RandomJourneysTest` | In the model, a forbidding rule no longer binds a first or last walk, riders can stay seated past a closed door, and a duplicate lacks its original's rules. There are four more towns, and the first eight are unchanged. | Not yet read. |
-| `TransitTest.reportsMayEndADelay…` | It is now `reportsMayLackData…`. `NO_DATA` keeps a delay, and an early bus leaves the stop before earlier, so two expected times changed. | Not yet read. |
-| `Vehicles`, with `ReportForms` | It restates the same truths in random forms. A vehicle that makes a hop in under half its planned time now states both ends, since the old sparse form fails under the new rule. | Not yet read. |
+| `GtfsFeedTest.aFaultIsNamedWithItsFileAndLine` | Its two cases with bad times moved to a test in which one such trip is a warning, and two refuse the feed. | As strict. Bearing one bad trip is a choice, and not in the specification. |
+| `JourneyCheck`, `Vehicles`, `RandomJourneysTest` | In the model, a forbidding rule no longer binds a first or last walk, riders can stay seated past a closed door, and a duplicate lacks its original's rules. There are four more towns, and the first eight are unchanged. | As strict, but for the check of legs, which excused a closed door on any trip with a sequel. It now wants the ride beside it to be that sequel. |
+| `TransitTest.reportsMayEndADelay…` | It is now `reportsMayLackData…`. `NO_DATA` keeps a delay, and an early bus leaves the stop before earlier, so two expected times changed. | As strict. |
+| `Vehicles`, with `ReportForms` | It restates the same truths in random forms. A vehicle that makes a hop in under half its planned time now states both ends, since the old sparse form fails under the new rule. | **Not as strict.** The sparse form is valid. It should stay, with the rule of half a hop in the expected times. |
 | `PausesOnlyDelayTest` | One of its programs has a third flag, which the earlier case leaves off. | Not yet read. |

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.graph.Earth;
 import meridian.transit.RandomTimetable.Rule;
 import meridian.transit.Vehicles.Halt;
@@ -223,11 +224,15 @@ public final class JourneyCheck {
   private void verifyLegs(JsonNode journey) {
     long now = time(journey, "departure");
     int place = from;
+    List<JsonNode> rides =
+        journey.path("legs").valueStream().filter(it -> !it.path("trip").isNull()).toList();
     for (JsonNode leg : journey.path("legs")) {
       String about = "%s: %s".formatted(target(), journey);
       assertThat(isIn(stop(leg, "from_stop"), place)).as(about).isTrue();
       assertThat(time(leg, "departure")).as(about).isBetween(now, time(leg, "arrival"));
-      assertThat(leg.path("trip").isNull() || vehicles.stream().anyMatch(it -> makes(it, leg)))
+      assertThat(
+              leg.path("trip").isNull()
+                  || vehicles.stream().anyMatch(it -> makes(it, rides, rides.indexOf(leg))))
           .as(about)
           .isTrue();
       now = time(leg, "arrival");
@@ -237,20 +242,31 @@ public final class JourneyCheck {
     assertThat(now).isEqualTo(time(journey, "arrival"));
   }
 
-  private boolean makes(Vehicle vehicle, JsonNode leg) {
-    boolean comesSeated = town.sequels.stream().anyMatch(it -> it.second() == vehicle.trip());
-    boolean staysSeated = town.sequels.stream().anyMatch(it -> it.first() == vehicle.trip());
-    return vehicle.id().equals(leg.path("trip").asString())
-        && vehicle.halts().stream()
-            .dropWhile(it ->
-                !(it.boards() || (comesSeated && it.equals(vehicle.halts().getFirst())))
-                    || it.stop() != stop(leg, "from_stop")
-                    || it.departure() != time(leg, "departure"))
-            .skip(1)
-            .anyMatch(it ->
-                (it.alights() || (staysSeated && it.equals(vehicle.halts().getLast())))
-                    && it.stop() == stop(leg, "to_stop")
-                    && it.arrival() == time(leg, "arrival"));
+  private Stream<Vehicle> vehiclesOf(List<JsonNode> rides, int ride) {
+    return ride < 0 || ride >= rides.size()
+        ? Stream.empty()
+        : vehicles.stream()
+            .filter(it -> !it.halts().isEmpty())
+            .filter(it -> it.id().equals(rides.get(ride).path("trip").asString()));
+  }
+
+  private boolean makes(Vehicle vehicle, List<JsonNode> rides, int ride) {
+    JsonNode leg = rides.get(ride);
+    if (vehicle.halts().isEmpty() || !vehicle.id().equals(leg.path("trip").asString())) {
+      return false;
+    }
+    boolean comesSeated = vehiclesOf(rides, ride - 1).anyMatch(it -> fleet.goesOnAs(it, vehicle));
+    boolean staysSeated = vehiclesOf(rides, ride + 1).anyMatch(it -> fleet.goesOnAs(vehicle, it));
+    return vehicle.halts().stream()
+        .dropWhile(it ->
+            !(it.boards() || (comesSeated && it.equals(vehicle.halts().getFirst())))
+                || it.stop() != stop(leg, "from_stop")
+                || it.departure() != time(leg, "departure"))
+        .skip(1)
+        .anyMatch(it ->
+            (it.alights() || (staysSeated && it.equals(vehicle.halts().getLast())))
+                && it.stop() == stop(leg, "to_stop")
+                && it.arrival() == time(leg, "arrival"));
   }
 
   private static int stop(JsonNode leg, String field) {
