@@ -41,3 +41,8 @@ Nobody but their authors has tried the fixes of those finds, or those of GTFS fe
 - Three recorded histories had 66,809 calls and 49 faults, two of them through rolls to and from 0.7.0. They broke no promise but by known bugs: nine expiries while a node of 0.7.0 ran, and one cursor.
 - Car, truck, foot and timetables went forward, back, forward and through finalize, with five releases. None of about 5,300 requests got a wrong answer or an error.
 - Six mirrors showed about 7,300 views through pauses, kills and an upgrade, none wrong or stale. All 1,321 answers of regional services of both releases equalled Dijkstra's.
+
+## The scripts and seeds after the fixes
+
+On 9536cc8db, 71 of the 72 outside scripts on losses, routes and crashes held, without their controls, on a busy machine. `repeat-at-goal-expires` gave no verdict, since a leader moved under its harness.
+Seeds 1800000000 to 1800002499 of the simulator all passed, and so did `./meridian demo`.
