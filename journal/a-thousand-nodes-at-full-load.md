@@ -178,3 +178,13 @@ The cure to try is to open the direct link in the background when both relays li
 2. **Each stage waits for the slowest of many machines,** and with relays and followers a subtree depends on three. Half of the subtrees end after 18 ms and the last after 114.
 3. **Freshness counts the slowest service,** which showed a run after 130 ms where half had after 67.
 4. **No two builds have shared a cluster for ten minutes each.** The next run should compare the cure for relays with this build on the same machines.
+
+## The sixth question
+
+Spinning cores [lost 2% of their time](where-the-time-goes.md#what-the-hosts-allow), and the same machines 20% under our load. Every cure for the tail depends on why.
+
+1. Does "stolen" time follow our own wakings, from an empty machine to idle nodes to the load? Then fewer wakings cure it, and moving leads only moves it.
+2. How long is one stop, and does it hit one core or the whole machine?
+3. Which hops of the chain wait for it in today's build?
+
+One machine has no such hosts. Sixteen machines of 20 nodes have the same 256 partitions and the same chain as fifty, for a third of the cost.
