@@ -103,7 +103,7 @@ class Diary(SpaceLoad):
             range(1, len(self.points)), min(RESTORES, len(self.points) - 1)
         ):
             self.restore(self.points[number - 1], self.points[number] + 0.0005)
-        self.restore(self.points[-2], now())
+        self.restore(self.points[-2], self.points[-1] + 1)
         shutil.rmtree(self.target)
 
     def restore(self, covered, at):

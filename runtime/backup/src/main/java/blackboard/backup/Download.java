@@ -2,7 +2,6 @@ package blackboard.backup;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -30,11 +29,7 @@ final class Download {
 
   private static final int SMALL_BYTES = 1 << 20;
 
-  /** An instant so soon after a state means that state, also if a gap follows it. */
-  static final Duration BEFORE_GAP = Duration.ofSeconds(2);
-
-  /** Even an idle space has a state this recent, while it is followed. */
-  private static final Duration USUAL_AGE = Duration.ofSeconds(65);
+  private static final Instant NEWEST = Instant.MAX;
 
   record Reached(Point point, byte[] jar) {}
 
@@ -75,14 +70,9 @@ final class Download {
     return new IOException(archive + " holds no base of a continuous backup");
   }
 
-  /** The newest point that is not after an instant. */
+  /** The newest point, or the one that stands for an instant. */
   Reached until(Optional<Instant> at, Consumer<String> caveats) throws IOException {
-    Instant limit = at.orElse(Instant.MAX);
-    Reached found = until(limit, caveats);
-    if (at.isPresent() && found.point.instant().plus(USUAL_AGE).isBefore(limit)) {
-      caveats.accept("nothing was saved between %s and %s".formatted(found.point.at(), limit));
-    }
-    return found;
+    return until(at.orElse(NEWEST), caveats);
   }
 
   private Reached until(Instant limit, Consumer<String> caveats) throws IOException {
@@ -129,11 +119,12 @@ final class Download {
         Point step = steps.next();
         archive.requireToFollow(step, reached().point);
         if (step.instant().isAfter(limit)) {
-          if (step.isWhole()) requireBeforeGap(limit, step);
-          break;
+          requireBeforeGap(limit, step);
+          return reached();
         }
         add(step);
       }
+      if (!limit.equals(NEWEST)) requireBeforeEnd(limit);
       return reached();
     } catch (DamageException e) {
       Instant good = reached().point.instant();
@@ -145,11 +136,20 @@ final class Download {
   }
 
   private void requireBeforeGap(Instant limit, Point end) throws IOException {
-    Instant start = reached().point.instant();
-    if (limit.isAfter(start.plus(BEFORE_GAP))) {
+    Point start = reached().point;
+    if (limit.isAfter(start.standsUntil(end))) {
       throw new IOException(
           "the changes around %s were not saved; restore the state before them with --at %s, or the one after with --at %s"
-              .formatted(limit, start, end.instant()));
+              .formatted(limit, start.instant(), end.instant()));
+    }
+  }
+
+  private void requireBeforeEnd(Instant limit) throws IOException {
+    Point newest = reached().point;
+    if (limit.isAfter(newest.standsUntil())) {
+      throw new IOException(
+          "the changes up to %s have not been saved; restore the newest state with --at %s, or without --at"
+              .formatted(limit, newest.instant()));
     }
   }
 

@@ -42,9 +42,6 @@ public final class Follower {
 
   private static final int BASE_WIDTH = 2;
 
-  /** An idle space gets a point this often, for its timers' sake. */
-  private static final long IDLE_MILLIS = 60_000;
-
   /**
    * Clocks that differ by seconds move the agreed time as nodes come and go. Dates wait out such a
    * fall, since a base with an earlier date would hide the states before it.
@@ -110,6 +107,9 @@ public final class Follower {
   private long nextNumber;
   private long lastMillis;
   private long weight;
+
+  /** When the last point was last found unchanged, or 0. */
+  private long quietMillis;
 
   /** The point that the next can follow. */
   private Optional<Point> last = Optional.empty();
@@ -218,6 +218,7 @@ public final class Follower {
     lastMillis = tip.newest().map(Point::epochMillis).orElse(0L);
     weight = tip.newest().map(Point::weight).orElse(0L);
     last = tip.last();
+    quietMillis = 0;
     last.ifPresent(it -> {
       var _ = pins.keep(it.number(), it.version());
     });
@@ -304,13 +305,13 @@ public final class Follower {
         _ ->
             attempt(
                 nextNumber,
-                parts ->
-                    onLoop(
-                        read(head, fresh.version(), times, parts),
-                        taken ->
-                            taken.isIdle && times.closedMillis - lastMillis < IDLE_MILLIS
-                                ? completedFuture(Optional.empty())
-                                : commit(taken.point).thenApply(Optional::of))));
+                parts -> onLoop(read(head, fresh.version(), times, parts), this::commitIfDue)));
+  }
+
+  private CompletableFuture<Optional<Point>> commitIfDue(Taken taken) {
+    return taken.isIdle && taken.point.epochMillis() - lastMillis < Point.IDLE_MILLIS
+        ? completedFuture(Optional.empty())
+        : commit(taken.point).thenApply(Optional::of);
   }
 
   /** Only now has the version closed. An earlier time would let in what was written after it. */
@@ -368,6 +369,7 @@ public final class Follower {
                 .map(MAP_PATIENCE)
                 .handleAsync(
                     (_, _) -> {
+                      if (before.isPresent() && read.isIdle()) quietMillis = times.askedMillis;
                       Point point = pointOf(head, version, times, read.stamps(), parts.rows());
                       boolean isAlike =
                           before
@@ -404,7 +406,9 @@ public final class Follower {
         rows,
         hasLaterFields ? times.askedMillis : 0,
         hasLaterFields ? Optional.of(map.level()) : Optional.empty(),
-        Backup.notesProtection(map, spec));
+        Backup.notesProtection(map, spec),
+        hasLaterFields ? Math.max(1, options.every.toMillis()) : 0,
+        hasLaterFields ? quietMillis : 0);
   }
 
   private static State stateOf(Point point) {
@@ -434,6 +438,7 @@ public final class Follower {
           lastMillis = point.epochMillis();
           weight = point.weight();
           last = Optional.of(point);
+          quietMillis = 0;
           return (point.isWhole() ? saveBase(point) : completedFuture(point))
               .thenApply(_ -> {
                 upkeep.saved(point);

@@ -27,6 +27,8 @@ import java.util.OptionalLong;
  * @param lastWithParts the number of the latest step before this one that has parts, or -1
  * @param askedMillis when its version was asked for, so that it holds all from before then, or 0
  * @param laterLevel its cluster's level, if that was above 7
+ * @param everyMillis how often its follower was to look for changes, or 0
+ * @param quietMillis when that follower had last found the point before unchanged, or 0
  */
 @Since(7)
 public record Point(
@@ -45,7 +47,15 @@ public record Point(
     Rows rows,
     @Since(8) long askedMillis,
     @Since(8) Optional<FormatLevel> laterLevel,
-    @Since(8) boolean isProtected) {
+    @Since(8) boolean isProtected,
+    @Since(8) long everyMillis,
+    @Since(8) long quietMillis) {
+  /** An idle space gets a point this often, for its timers' sake. */
+  static final long IDLE_MILLIS = 60_000;
+
+  /** A turn that is no later than this leaves no gap. */
+  private static final long LATE_MILLIS = 2_000;
+
   /** A step costs a restore about as much as so many bytes of rows, however few it has. */
   static final int STEP_WEIGHT = 64 << 10;
 
@@ -83,6 +93,29 @@ public record Point(
   /** It has every write that was acknowledged before this, as far as its file says. */
   long completeMillis() {
     return askedMillis == 0 ? epochMillis : askedMillis;
+  }
+
+  /** The last instant for which it stands, as long as no point follows it. */
+  Instant standsUntil() {
+    return instant().plusMillis(everyMillis + LATE_MILLIS);
+  }
+
+  /** The same if a point follows. The instants between that one and the next point are a gap. */
+  Instant standsUntil(Point next) {
+    if (next.everyMillis == 0) {
+      // It does not say when its follower looked, so only a restart or a long silence shows.
+      boolean isGap = next.isWhole() || next.holder != holder || next.instant().isAfter(nextDue());
+      return isGap ? standsUntil() : next.instant();
+    }
+    return Instant.ofEpochMilli(
+        Math.max(epochMillis, next.quietMillis)
+            + Math.max(everyMillis, next.everyMillis)
+            + LATE_MILLIS);
+  }
+
+  /** By then a follower that runs has saved another point, even of an idle space. */
+  Instant nextDue() {
+    return standsUntil().plusMillis(IDLE_MILLIS + LATE_MILLIS);
   }
 
   /** The least level of a cluster that may hold its rows. */
@@ -160,7 +193,9 @@ public record Point(
         all,
         askedMillis,
         laterLevel,
-        isProtected);
+        isProtected,
+        everyMillis,
+        quietMillis);
   }
 
   BackupFile.Head head(byte[] itsJar) {

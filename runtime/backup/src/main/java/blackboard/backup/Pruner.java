@@ -18,7 +18,7 @@ final class Pruner {
    * What is known of a base.
    *
    * @param point without its jar and pages
-   * @param gapMillis if the nodes had lost the state before it, that state's time
+   * @param gapMillis if the nodes had lost the state before it, the last time that it stands for
    */
   private record Known(Point point, boolean isWholeStep, Optional<Long> gapMillis) {}
 
@@ -78,10 +78,7 @@ final class Pruner {
   }
 
   private boolean followsGapFrom(Base base, long millis) throws IOException {
-    return knownOf(base)
-        .flatMap(Known::gapMillis)
-        .filter(it -> it + Download.BEFORE_GAP.toMillis() < millis)
-        .isPresent();
+    return knownOf(base).flatMap(Known::gapMillis).filter(it -> it < millis).isPresent();
   }
 
   private boolean isSound(Base base) throws IOException {
@@ -146,7 +143,10 @@ final class Pruner {
                 ? archive.stepIfSound(step.number() - 1)
                 : Optional.empty();
         Point point = archive.base(base).outline();
-        known.put(base, new Known(point, step.isWhole(), before.map(Point::epochMillis)));
+        known.put(
+            base,
+            new Known(
+                point, step.isWhole(), before.map(it -> it.standsUntil(step).toEpochMilli())));
       } catch (DamageException _) {
         return Optional.empty();
       }

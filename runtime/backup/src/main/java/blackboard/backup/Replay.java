@@ -38,7 +38,7 @@ public final class Replay implements BackupSource, Closeable {
   }
 
   /**
-   * Fetches the newest point, or the newest that is not after an instant.
+   * Fetches the newest point, or the one that stands for an instant. It refuses one in a gap.
    *
    * @param threads read the target's files, several at a time
    * @param caveats hears of damage that did not keep it from that point
@@ -71,6 +71,20 @@ public final class Replay implements BackupSource, Closeable {
           "%s is in the future, since it is now %s; give a local time its offset, or leave --at out for the newest state"
               .formatted(at, now.truncatedTo(ChronoUnit.SECONDS)));
     }
+  }
+
+  /**
+   * How long a follower that runs may take to show what an instant's state was. It saves an idle
+   * space so seldom that its silence proves nothing before then.
+   */
+  public static Duration timeToShow(Target target, Instant at, Instant now) throws IOException {
+    return Tip.of(new Archive(target), _ -> {})
+        .newest()
+        .filter(it -> at.isAfter(it.standsUntil()))
+        // A clock that is behind the target's must not prolong the wait.
+        .map(it -> Duration.between(now.isAfter(it.instant()) ? now : it.instant(), it.nextDue()))
+        .filter(Duration::isPositive)
+        .orElse(Duration.ZERO);
   }
 
   public Point point() {

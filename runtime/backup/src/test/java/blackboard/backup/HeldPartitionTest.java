@@ -140,6 +140,8 @@ class HeldPartitionTest {
         new Point.Rows(List.of(), List.of(), 0),
         0,
         Optional.empty(),
-        false);
+        false,
+        0,
+        0);
   }
 }

@@ -23,7 +23,7 @@ public enum FormatChange {
   /** A restore may shut a dropped space's tokens out although its caller's is one of them. */
   SHUTTING_OUT_TOKENS(8),
 
-  /** A continuous backup's point says when its version was asked for, and names its level. */
+  /** A continuous backup's point says when its follower looked, and names its level. */
   DATED_POINTS(8),
 
   /** After a restore, clients keep a keyed take's reply and its tuples in doubt in step. */

@@ -199,20 +199,77 @@ class DatedStatesTest extends FollowedLedger {
     assertThatThrownBy(() -> replay(Optional.of(confirmed.get(10)))).hasMessageContaining("--at ");
   }
 
-  /** The nodes still hold the follower's version, so it goes on without a whole point. */
-  @Test
-  void knownIssueSuchAnInstantIsNotRefusedButGetsAnEarlierState() throws IOException {
-    startLate(new Script(3, 2, new Ledger(false, false)));
+  /** Each second is quiet or has a write, and the follower is killed now and then. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void anInstantGetsItsOwnStateOrIsRefusedAndThatOnlyAroundAnOutage(long seed) throws IOException {
+    startLate(new Script(seed, 3, 2, new Ledger(seed % 2 == 0, false), Tuning.DEFAULT));
+    Dice dice = script.world.dice();
+    Runnable kill = followUntilKilled(USUAL);
+    List<Instant> followed = new ArrayList<>();
+    Instant begin = now();
+    for (int round = 0; round < 3; round++) {
+      writeFor(2);
+      for (int quiet = dice.nextInt(0, 80); quiet > 0; quiet--) {
+        followed.add(now());
+        script.runFor(SECONDS);
+      }
+      writeFor(1);
+      catchUp();
+      kill.run();
+      writeFor(dice.nextInt(0, 12));
+      script.runFor(dice.nextInt(0, 20) * SECONDS);
+      writeFor(dice.nextInt(0, 6));
+      if (round < 2) kill = followUntilKilled(USUAL);
+    }
+
+    for (Instant at = begin; at.isBefore(now()); at = at.plusSeconds(2)) {
+      Instant asked = at;
+      try (Replay replay = replay(Optional.of(asked))) {
+        Instant from = replay.point().instant();
+        assertThat(confirmed)
+            .as("the writes that the state of %s lacks at %s", from, asked)
+            .noneMatch(it -> it.isAfter(from) && it.isBefore(asked.minusSeconds(3)));
+      } catch (IOException refusal) {
+        assertThat(refusal).hasMessageContaining("--at ");
+      }
+    }
+    for (int i = 0; i < followed.size(); i += 5) replay(Optional.of(followed.get(i))).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapIsRefusedAlsoIfTheFollowerGoesOnWithTheChanges(boolean isFinalized) throws IOException {
+    startLate(
+        new Script(
+            3, 2, new Ledger(false, false), isFinalized ? FormatLevel.NEWEST : FormatLevel.FLOOR));
     Runnable kill = followUntilKilled(USUAL);
     writeFor(2);
     kill.run();
-    writeFor(60);
+    writeFor(20);
+    assertThatThrownBy(() -> replay(Optional.of(confirmed.get(15)))).hasMessageContaining("--at ");
     follow(USUAL);
     writeFor(3);
 
-    assertRestoresRightly(63);
-    assertThat(count(restore(Optional.of(confirmed.get(55))), Receipt.class)).isEqualTo(2);
-    assertThat(caveats).isEmpty();
+    assertThat(wholePoints()).isOne();
+    assertRestoresRightly(23);
+    assertThatThrownBy(() -> replay(Optional.of(confirmed.get(15)))).hasMessageContaining("--at ");
+  }
+
+  @Test
+  void theLatestInstantsOfAnIdleSpaceAreWorthWaitingFor() throws IOException {
+    startLate(new Script(3, 2, new Ledger(false, false)));
+    Runnable kill = followUntilKilled(USUAL);
+    writeFor(2);
+    script.runFor(20 * SECONDS);
+    Instant at = now();
+    script.runFor(Replay.timeToShow(target, at, now()).toNanos());
+    assertThat(Replay.timeToShow(target, at, now())).isZero();
+    assertThat(count(restore(Optional.of(at)), Receipt.class)).isEqualTo(2);
+
+    kill.run();
+    script.runFor(70 * SECONDS);
+    assertThat(Replay.timeToShow(target, now(), now())).isZero();
   }
 
   @Test

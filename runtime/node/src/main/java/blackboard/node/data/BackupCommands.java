@@ -27,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -235,12 +236,26 @@ public final class BackupCommands {
     private int fromTarget(Blackboard connection, Restore.Wishes wishes) throws IOException {
       Optional<Instant> limit = Optional.ofNullable(at).map(OffsetDateTime::toInstant);
       try (Target target = Target.open(place)) {
-        if (limit.isPresent()) Replay.requirePast(target, limit.get(), Instant.now());
+        if (limit.isPresent()) awaitStateOf(limit.get(), target, wishes.caveats());
         try (Replay replay = Replay.of(target, limit, FILE_THREADS, wishes.caveats())) {
           var summary = Futures.await(Restore.from(connection.client(), replay, wishes));
           ObjectNode json = JsonMapper.shared().valueToTree(summary);
           return report(command, json.put("at", replay.point().at().toString()));
         }
+      }
+    }
+
+    private static void awaitStateOf(Instant at, Target target, Consumer<String> notices)
+        throws IOException {
+      Replay.requirePast(target, at, Instant.now());
+      long seconds = Replay.timeToShow(target, at, Instant.now()).toSeconds();
+      if (seconds > 0) {
+        notices.accept(
+            "waiting up to %d s for the follower to save %s; without --at you get the newest state at once"
+                .formatted(seconds, at));
+      }
+      while (seconds-- > 0 && Replay.timeToShow(target, at, Instant.now()).isPositive()) {
+        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       }
     }
 
