@@ -17,6 +17,23 @@ Whether the paused rule had its inputs is not asked. If it had not, the rival is
 
 A table's expiry is a rival too: with `renew` paused, confirmed heartbeats waited while their rows expired. So a table among a paused rule's inputs loses no rows. Other *rules* still change those inputs. To hold them would stop most of a program, and there is a serial order in which they came first.
 
+## Tuples among a rival's inputs
+
+The [first fix](bugs/gather-takes-paused-triggers.md) asked a second question for takes, and had a leader remember the pause that had just ended. Timed rules fell between the three, and a new leader remembered nothing.
+Now `PriorClaims` asks one question of the stored tuple: would another rule have had it before this task?
+
+| The paused rule | The rival that would take its trigger |
+|---|---|
+| Is not due for it, or came due after the rival | Takes it. |
+| Would surely have consumed it | Looks past it, and fires on time. Waiting was tried first: the late digest then also gathered what had arrived meanwhile. |
+| May lack an input | Waits, since nobody knows whether the tuple would still be there. So does a borrower beside an `after`, since a loan does not tell ages. |
+| Is the bag's expiry | Takes it. Whoever pauses an expiry wants the tuples used. |
+
+After any start of an engine, an old timer that would take a tuple whose own task is still ready steps back once, behind all that is ready. That needs no memory of the pause.
+To put all such timers last at every start would let younger triggers pass them where no tuple is contested.
+
+**Left.** A partition lends keys before it runs its backlog, so at the resume a remote taker can win. Putting off just those reservations would give a key two holders after a failover, since lines are rebuilt by number. Putting off all would stop other partitions for as long as the backlog lasts.
+
 ## A restore's pause
 
 The first design listed the names that the restore had added, and had `resume --all` lift those if there were any. A repeat of the command, as after a timeout, would then have lifted the backup's own pauses and deleted the rows after all.

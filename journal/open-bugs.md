@@ -15,7 +15,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `used-row-never-expires` | `ExpiredRows.expire` spares a row whose lock is held, and `Locks.release` hands it straight to the next in line. A write queues for the lock, and an expiry should too. |
 | `write-starves-at-busy-row` | `WaitingCalls.endHolds` takes a call out of a key's line after a while, and its next copy joins the end. Rounds keep their places. Clients' calls could go ahead of rounds. |
 | `shorter-expiry-stops-space` | `ExpiryCheck.onHeld` exports the whole bag inside the hold. Each leader could tell its oldest tuple's age. New since 0.7.0. |
-| `gather-takes-paused-timers-triggers` | What [a pause only delays](a-pause-only-delays.md) leaves. |
+| `PausesOnlyDelayTest.knownIssueAtTheResume…` | A partition lends keys before it runs its backlog. [The design](a-pause-only-delays.md#tuples-among-a-rivals-inputs) says what a fix must mind. |
 | `rerun-release-loses-closure` | The next command [does not continue an unfinished round](traffic-belongs-to-roads.md), so the road's traffic is a leftover. |
 | None: a lagging service with `write` stays ready | `Twins.call` writes an `Outpost`, which that role may not, and the refusal is swallowed. The call needs a record of its own. |
 | `cut-off-service-stays-ready` | `Twins.call` needs the cluster to learn of a twin, and without it a service cannot tell a cut from an outage. A fix needs services that know each other. |

@@ -6,6 +6,6 @@
 
 **Cause.** Only a task's own trigger was kept for a paused rule, and not the tuples that it takes.
 
-**Fix.** A task that would take a tuple which a paused rule without a timer accepts waits, as if its guard had said no. That alone failed: at the resume the overdue timer had the older trigger, and went first. So such timers now go behind the stored triggers. If the leader changes at that instant, they do not, just as after any stall. A younger timer can pass one that waits, and the triggers of a paused rule with a timer can still be taken.
+**Fix.** A task that would take a tuple which a paused rule without a timer accepts waits, as if its guard had said no. That alone failed: at the resume the overdue timer had the older trigger, and went first. So such timers now go behind the stored triggers. That missed a change of leader at that instant, and a paused rule with a timer, which a model that checked the manual found. [One rule now covers all three](../a-pause-only-delays.md#tuples-among-a-rivals-inputs). It costs a task that takes tuples one more comparison.
 
 **Test.** `PausesOnlyDelayTest.noOtherRuleTakesOrGathersAPausedRulesTriggers`.

@@ -370,7 +370,7 @@ public final class Declarations implements Rules {
 
   void expire(TupleType type, Duration age) {
     require(type.isBag(), "a table's rows expire by a field: expireAfter(age, time)");
-    var draft = new RuleDraft(this, "expire " + type.name(), type);
+    var draft = new RuleDraft(this, RuleDef.expiryName(type), type);
     draft.after(age).fire((_, _) -> {});
     expiries.add(draft);
   }

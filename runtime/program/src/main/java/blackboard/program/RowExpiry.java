@@ -23,7 +23,7 @@ public final class RowExpiry {
 
   RowExpiry(Declared declared, Layout layout) {
     this.declared = declared;
-    name = "expire " + declared.table.name();
+    name = RuleDef.expiryName(declared.table);
     time =
         new RankedField(
             RankedField.Place.of(layout.types().get(declared.table.id()), declared.field));

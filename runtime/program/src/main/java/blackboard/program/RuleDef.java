@@ -56,6 +56,15 @@ public record RuleDef(
     return trigger.keepsOrder() && keepsOrder() && !isTimed();
   }
 
+  /** Whether it is the rule behind a bag's {@code expireAfter}. */
+  public boolean isExpiry() {
+    return trigger.expiryAge().isPresent() && name.equals(expiryName(trigger));
+  }
+
+  static String expiryName(TupleType type) {
+    return "expire " + type.name();
+  }
+
   public boolean isTimed() {
     return waitMillis != null || epochMillis != null;
   }
@@ -96,7 +105,7 @@ public record RuleDef(
         body);
   }
 
-  boolean mayBlock() {
+  public boolean mayBlock() {
     return inputGuard != null || inputs.stream().anyMatch(RuleDef::mayBeMissing);
   }
 

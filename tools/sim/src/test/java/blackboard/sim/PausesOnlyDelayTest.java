@@ -29,7 +29,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -256,16 +255,24 @@ class PausesOnlyDelayTest {
   }
 
   /** Jobs of kind 1 are urgent. The others go into a digest, or into pairs. */
-  record Digests(boolean inRuns, boolean gathers, boolean alarmWaits) implements Program {
+  record Digests(boolean inRuns, boolean gathers, boolean alarmWaits, boolean alarmMayBlock)
+      implements Program {
     @Override
     public void define(Rules rules) {
       if (inRuns) rules.inRuns();
       var ids = rules.hashed(Long.class);
       var jobs = rules.bag(Job.class, ids, Job::id);
       var done = rules.bag(Done.class, ids, Done::id);
-      var alarm = rules.rule("alarm", jobs).when(it -> it.kind() == 1);
-      (alarmWaits ? alarm.after(Duration.ofSeconds(1)) : alarm)
-          .fire((job, out) -> out.emit(done, new Done(job.id(), "alarm")));
+      var sessions = rules.table(Session.class, ids, Session::id);
+      var urgent = rules.rule("alarm", jobs).when(it -> it.kind() == 1);
+      var alarm = alarmWaits ? urgent.after(Duration.ofSeconds(1)) : urgent;
+      if (alarmMayBlock) {
+        alarm
+            .with(sessions.existing(Job::id))
+            .fire((job, _, out) -> out.emit(done, new Done(job.id(), "alarm")));
+      } else {
+        alarm.fire((job, out) -> out.emit(done, new Done(job.id(), "alarm")));
+      }
       var digest = rules.rule("digest", jobs).after(Duration.ofSeconds(2));
       if (gathers) {
         digest
@@ -280,36 +287,77 @@ class PausesOnlyDelayTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void noOtherRuleTakesOrGathersAPausedRulesTriggers(boolean inRuns, boolean gathers) {
-    script = new Script(3, 2, new Digests(inRuns, gathers, false));
-    pause(script.space, "alarm", true);
-    script.await(script.space.write(new Job(1, 0), new Job(1, 1), new Job(1, 2)));
-    script.runFor(10 * SECONDS);
-    pause(script.space, "alarm", false);
-    script.runFor(10 * SECONDS);
-    assertThat(all(script.space, Done.class))
-        .containsExactlyInAnyOrder(
-            new Done(1, "alarm"), new Done(1, gathers ? "digest of 2" : "pair of 2"));
+  static IntStream allFlags() {
+    return IntStream.range(0, 32);
   }
 
   @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void knownIssueTheyDoIfThePausedRuleHasATimer(boolean inRuns, boolean gathers) {
-    script = new Script(3, 2, new Digests(inRuns, gathers, true));
-    script.await(script.space.write(new Job(1, 0), new Job(1, 1)));
-    script.runFor(10 * SECONDS);
-    assertThat(all(script.space, Done.class)).contains(new Done(1, "alarm"));
-
+  @MethodSource("allFlags")
+  void noOtherRuleTakesOrGathersAPausedRulesTriggers(int flags) {
+    var program =
+        new Digests((flags & 1) > 0, (flags & 2) > 0, (flags & 4) > 0, (flags & 8) > 0);
+    script = new Script(3, 2, program);
+    script.await(script.space.write(new Session(1, FAR_AHEAD), new Session(2, FAR_AHEAD)));
     pause(script.space, "alarm", true);
+    script.await(script.space.write(new Job(1, 0), new Job(1, 1), new Job(1, 2)));
     script.await(script.space.write(new Job(2, 0), new Job(2, 1)));
     script.runFor(10 * SECONDS);
+    if ((flags & 16) > 0) {
+      // The next leader may never see the pause.
+      script.leader(script.partition(0)).kill();
+    }
     pause(script.space, "alarm", false);
     script.runFor(10 * SECONDS);
+
+    var expected = new ArrayList<>(List.of(new Done(1, "alarm"), new Done(2, "alarm")));
+    expected.add(new Done(1, program.gathers() ? "digest of 2" : "pair of 2"));
+    if (program.gathers()) expected.add(new Done(2, "digest of 1"));
+    assertThat(all(script.space, Done.class)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** A visit takes a job of its key's neighbour, which may lie on another partition. */
+  record Helpers() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var jobs = rules.bag(Job.class, ids, Job::id).expireAfter(Duration.ofSeconds(5));
+      var done = rules.bag(Done.class, ids, Done::id);
+      rules
+          .rule("alarm", jobs)
+          .when(it -> it.kind() == 1)
+          .after(Duration.ofSeconds(1))
+          .fire((job, out) -> out.emit(done, new Done(job.id(), "alarm")));
+      rules
+          .rule("help", rules.bag(Visit.class, ids, Visit::id))
+          .with(jobs.take(it -> it.id() + 1))
+          .fire((_, job, out) -> out.emit(done, new Done(job.id(), "help")));
+    }
+  }
+
+  @Test
+  void aTakeAtAnotherKeyLeavesAPausedTimersTriggersButNotThoseOfAPausedExpiry() {
+    script = new Script(3, 2, new Helpers());
+    pause(script.space, "alarm", true);
+    pause(script.space, "expire Job", true);
+    script.await(script.space.write(IntStream.range(0, 12).mapToObj(id -> new Job(id, id % 2)).toList()));
+    script.runFor(10 * SECONDS);
+    script.await(script.space.write(IntStream.range(-1, 11).mapToObj(Visit::new).toList()));
+    script.runFor(5 * SECONDS);
     assertThat(all(script.space, Done.class))
-        .filteredOn(it -> it.id() == 2)
-        .containsExactly(new Done(2, gathers ? "digest of 2" : "pair of 1"));
+        .extracting(Done::id)
+        .containsExactlyInAnyOrder(0L, 2L, 4L, 6L, 8L, 10L);
+
+    assertThat(all(script.space, Job.class)).hasSize(6);
+  }
+
+  @Test
+  void knownIssueAtTheResumeAnotherPartitionsTakeCanComeFirst() {
+    aTakeAtAnotherKeyLeavesAPausedTimersTriggersButNotThoseOfAPausedExpiry();
+    pause(script.space, "alarm", false);
+    script.runFor(5 * SECONDS);
+    assertThat(all(script.space, Done.class))
+        .filteredOn(it -> it.by().equals("alarm"))
+        .hasSizeLessThan(6);
   }
 
   @Test

@@ -69,7 +69,6 @@ final class LeaderParts {
   private @Nullable ExpirySweep sweep;
   private @Nullable StagePredictor predictor;
   private int engineRevision;
-  private List<String> enginePauses = List.of();
 
   LeaderParts(
       Group group,
@@ -176,8 +175,6 @@ final class LeaderParts {
     engineRevision = code.spec().revision();
     context.isPausedByRestore =
         code.spec().isPausedByRestore() && pausedRules.containsAll(schema.pausableNames());
-    context.pausedBefore = enginePauses;
-    enginePauses = pausedRules;
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
     if (code.spec().passesPausedTimers()) next.passPausedTimers();
     engine = next;

@@ -5,6 +5,8 @@ import blackboard.api.Out;
 import blackboard.api.Part;
 import blackboard.core.engine.matching.Crowds;
 import blackboard.core.engine.matching.Needs;
+import blackboard.core.engine.matching.PriorClaims;
+import blackboard.core.engine.matching.PriorClaims.Claim;
 import blackboard.core.engine.reservations.Round;
 import blackboard.core.engine.scheduling.Extent;
 import blackboard.core.engine.scheduling.Misses;
@@ -18,6 +20,7 @@ import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.RetryMarks;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.TypePlan;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.InputDef;
 import blackboard.program.Schema;
@@ -64,6 +67,9 @@ final class Attempt implements Out {
   /** Of a task that is held back: whether its wait may last until another task makes room. */
   boolean lacksRoom;
 
+  /** Whether it must go behind the tasks that are ready, and be tried again then. */
+  boolean stepsBack;
+
   final Needs needs;
   final Outputs outputs;
   final Binding binding;
@@ -87,6 +93,7 @@ final class Attempt implements Out {
   private final Context context;
   private final TypePlan plan;
   private final Throttle throttle;
+  private final PriorClaims claims;
   private final RetryMarks retries;
   private final List<TableAccess> tables = new ArrayList<>(0);
   private int tableCount;
@@ -101,10 +108,12 @@ final class Attempt implements Out {
       TypePlan plan,
       Throttle throttle,
       Crowds crowds,
+      PriorClaims claims,
       RetryMarks retries,
       Output buffer) {
     this.retries = retries;
     this.crowds = crowds;
+    this.claims = claims;
     this.throttle = throttle;
     this.plan = plan;
     seen = plan.lackedRecords.isEmpty() ? null : new SeenTuples();
@@ -130,6 +139,7 @@ final class Attempt implements Out {
     triggerLength = input.remaining();
     heldBack = false;
     lacksRoom = false;
+    stepsBack = false;
     wasHelped = false;
     if (!patchWriters.isEmpty()) {
       patchWriters.clear();
@@ -168,10 +178,27 @@ final class Attempt implements Out {
     return true;
   }
 
-  /** Such a task waits as if its guard had said no, since a pause only delays. */
-  boolean takesPausedTrigger() {
+  /** Whether a paused rule would have consumed a tuple by now. */
+  boolean isGoneButForPause(Need need, Row row) {
     return !plan.pausedTriggers.isEmpty()
-        && taken.stream().anyMatch(it -> plan.isOwedToPausedRule(it.parcel()));
+        && claims.onInput(task, Parcel.of(need.spot().type(), row), !isHere(need.partition()))
+            == Claim.SURE;
+  }
+
+  /** Such a task waits as if its guard had said no, unless it {@link #stepsBack}. */
+  boolean takesAnothersTrigger() {
+    if (taken.isEmpty()) return false;
+    if (!plan.pausedTriggers.isEmpty()
+        && taken.stream()
+            .anyMatch(
+                it -> claims.onInput(task, it.parcel(), !isHere(it.partition())) != Claim.NONE)) {
+      return true;
+    }
+    stepsBack =
+        claims.mayPassBacklog(task)
+            && taken.stream()
+                .anyMatch(it -> isHere(it.partition()) && claims.passesTaskOf(task, it.parcel()));
+    return stepsBack;
   }
 
   /** The one access to a key of a table, however many templates name it. */

@@ -63,7 +63,7 @@ final class Binding {
     read = List.of();
     missingInput = GUARD;
     wentBack = false;
-    return bindFrom(0, 0) && !attempt.takesPausedTrigger();
+    return bindFrom(0, 0) && !attempt.takesAnothersTrigger();
   }
 
   Object trigger() {
@@ -287,12 +287,13 @@ final class Binding {
         && row.low() == task.low;
   }
 
-  /** Whether a tuple is not set aside, not among the first taken, and not read if it is to go. */
+  /** Whether a tuple is not set aside, not among the first taken, and may go if it is to. */
   private boolean isFree(Need need, Row row, int takenCount, boolean toTake) {
     Store store = attempt.storeOf(need.partition());
     return !isAmong(attempt.taken.subList(0, takenCount), need, row)
         && !(toTake && isAmong(read, need, row))
-        && !Tuples.isWithheld(store, rule.inputs().get(need.input()).type(), row);
+        && !Tuples.isWithheld(store, rule.inputs().get(need.input()).type(), row)
+        && !(toTake && !isTrigger(need, row) && attempt.isGoneButForPause(need, row));
   }
 
   private static boolean isAmong(List<Placed> tuples, Need need, Row row) {

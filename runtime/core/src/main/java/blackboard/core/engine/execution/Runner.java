@@ -84,11 +84,13 @@ public final class Runner {
     SET_ASIDE,
     /** It could fire or fail, but has woken older tasks, which must be tried first. */
     YIELDS,
+    /** It is a timer that would take a trigger of the backlog, and goes behind that. */
+    STEPS_BACK,
     /** It must reserve its {@link Task#keys} first. */
     NEEDS_ROUND;
 
     boolean givesUpPlace() {
-      return this == SETTLED || this == SET_ASIDE;
+      return this == SETTLED || this == SET_ASIDE || this == STEPS_BACK;
     }
   }
 
@@ -210,6 +212,7 @@ public final class Runner {
         yield Outcome.NEEDS_ROUND;
       }
       case BLOCKED -> {
+        if (attempt.stepsBack) yield Outcome.STEPS_BACK;
         tally.blocked(task);
         crowds.block(task, attempt.binding.trigger(), attempt.needs, this::storeDecodedRows);
         yield Outcome.SETTLED;
@@ -275,7 +278,7 @@ public final class Runner {
 
   private Attempt attempt() {
     if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, plan, throttle, crowds, matcher.retried, buffer);
+      batchsAttempt = new Attempt(context, plan, throttle, crowds, matcher.claims, matcher.retried, buffer);
     }
     return batchsAttempt;
   }
@@ -329,7 +332,7 @@ public final class Runner {
     Object trigger = role.type().codec().readAll(attempt.input);
     if ((role.type().merge() != null && !matcher.isCurrent(task, trigger))
         || (role.hasPausedRule()
-            && matcher.paused.comesBefore(task.rule, task.high, task.low, task.row))) {
+            && matcher.claims.isOnTrigger(task.rule, task.high, task.low, task.row))) {
       return Step.STALE;
     }
     if (Tuples.isHeldBack(context.store, role.type(), task.high, task.low, task.row)) {

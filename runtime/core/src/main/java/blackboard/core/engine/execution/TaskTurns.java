@@ -127,6 +127,10 @@ public final class TaskTurns {
       agenda.add(task);
     } else if (outcome.givesUpPlace()) {
       lanes.leave(task);
+      if (outcome == Runner.Outcome.STEPS_BACK) {
+        task.age = context.nextNumber;
+        agenda.add(task);
+      }
     } else if (outcome == Runner.Outcome.PAUSED) {
       lanes.pause(task, context.nextNumber);
       memory.keepsPlace(task, false);

@@ -73,7 +73,7 @@ public record Explainer(
     if (rule.guard() != null && !rule.guard().test(trigger)) {
       return "the tuple does not pass the rule's when()";
     }
-    if (matcher.paused.comesBefore(rule, tuple.high(), tuple.low(), tuple.row())) {
+    if (matcher.claims.isOnTrigger(rule, tuple.high(), tuple.low(), tuple.row())) {
       return "the tuple waits for a paused rule, which comes first";
     }
     long waitMillis = matcher.dueMillis(rule, tuple) - context.clockMillis;

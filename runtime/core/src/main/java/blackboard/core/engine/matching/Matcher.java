@@ -61,6 +61,7 @@ public final class Matcher {
   private final Handovers handovers;
   private final Audience audience;
   private final GrowthAllowance room;
+  public final PriorClaims claims;
   public final PausedTriggers paused;
   public final OwedMerges owed;
   public final RetryMarks retried;
@@ -73,7 +74,6 @@ public final class Matcher {
 
   private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
   private @Nullable Row rebuildFrom;
-  private boolean rebuildsAfterPause;
 
   /**
    * While false, an older revision's tasks may run elsewhere, and borrow what this one never lends.
@@ -108,7 +108,8 @@ public final class Matcher {
     this.audience = audience;
     owed = new OwedMerges(context, room.rewriteBytes());
     retried = new RetryMarks(context);
-    paused = new PausedTriggers(context, plan, this::dueMillis);
+    claims = new PriorClaims(context, plan, agenda, this::dueMillis);
+    paused = new PausedTriggers(context, plan, claims, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       // A paused rule gets no tasks, but its timers must start.
       Role role = plan.role(type);
@@ -359,7 +360,6 @@ public final class Matcher {
     if (ended) {
       toRebuild.remove();
     }
-    rebuildsAfterPause = !context.pausedBefore.isEmpty();
     for (Row row : rows) {
       Parcel stored = Parcel.of(role.type().id(), row);
       if (Tuples.isAside(store, stored.type(), row.high(), row.low(), row.row())) {
@@ -368,7 +368,6 @@ public final class Matcher {
         schedule(role, stored);
       }
     }
-    rebuildsAfterPause = false;
   }
 
   /** Whether a task still describes its trigger, which a merge may have changed. Runs user code. */
@@ -470,17 +469,9 @@ public final class Matcher {
     if (rule.looksAtTrigger() && !rank(task, parcel.bytes(), arrivedMillis)) {
       return null;
     }
-    task.age = rule.trigger().merge() == null && !yields(rule) ? row : context.nextNumber;
+    task.age = rule.trigger().merge() == null ? row : context.nextNumber;
     agenda.addNew(task);
     return task;
-  }
-
-  /**
-   * A timer that may have waited for a pause to end goes behind the stored triggers, or it would
-   * take those of the resumed rule after all.
-   */
-  private boolean yields(RuleDef rule) {
-    return rebuildsAfterPause && rule.isTimed() && plan.takesTriggersOf(context.pausedBefore, rule);
   }
 
   /**

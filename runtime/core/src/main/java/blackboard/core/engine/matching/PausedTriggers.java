@@ -12,7 +12,6 @@ import blackboard.core.store.Store;
 import blackboard.program.RuleDef;
 import blackboard.program.TupleType;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,7 @@ public final class PausedTriggers {
 
   private final Store store;
   private final TypePlan plan;
+  private final PriorClaims claims;
 
   /** When a rule may fire for a tuple. It runs user code. */
   private final ToLongBiFunction<RuleDef, Parcel> dueMillis;
@@ -42,7 +42,8 @@ public final class PausedTriggers {
   private boolean ignoresTimers;
   private final boolean passesRestored;
 
-  PausedTriggers(Context context, TypePlan plan, ToLongBiFunction<RuleDef, Parcel> dueMillis) {
+  PausedTriggers(Context context, TypePlan plan, PriorClaims claims, ToLongBiFunction<RuleDef, Parcel> dueMillis) {
+    this.claims = claims;
     this.store = context.store;
     passesRestored = context.isPausedByRestore && plan.schema.inRuns();
     this.plan = plan;
@@ -124,7 +125,7 @@ public final class PausedTriggers {
         // One for which the rule throws waits to be parked, and may be why the rule is paused.
         long due =
             UserCode.orElse(
-                () -> accepts(rule, tuple) ? dueMillis.applyAsLong(rule, tuple) : NEVER, _ -> 0L);
+                () -> claims.accepts(rule, tuple) ? dueMillis.applyAsLong(rule, tuple) : NEVER, _ -> 0L);
         if (due <= timerMillis) {
           witness = tuple;
           return true;
@@ -139,50 +140,6 @@ public final class PausedTriggers {
     return rule.isTimed()
         ? ignoresTimers
         : passesRestored && !WrittenWhilePaused.has(store, rule.trigger().id());
-  }
-
-  /**
-   * Whether a paused rule would have been offered a stored tuple before this rule, which must then
-   * leave it alone. It runs user code.
-   */
-  public boolean comesBefore(RuleDef rival, long high, long low, long row) {
-    int type = rival.trigger().id();
-    if (!plan.role(rival.trigger()).hasPausedRule()) return false;
-    byte[] bytes = store.get(Trees.tuples(type), high, low, row);
-    if (bytes == null) return false;
-    var tuple = new Parcel(type, high, low, row, bytes);
-    long[] rivals = turnOf(rival, tuple);
-    return plan.pausedRules.stream()
-        .anyMatch(rule -> {
-          try {
-            return rule.trigger().id() == type
-                && accepts(rule, tuple)
-                && Arrays.compare(turnOf(rule, tuple), rivals) < 0;
-          } catch (RuntimeException _) {
-            // As for a witness: it waits for the rule to be mended.
-            return true;
-          }
-        });
-  }
-
-  /** What orders the tasks of one tuple, most weighty first. */
-  private long[] turnOf(RuleDef rule, Parcel tuple) {
-    Object trigger = rule.trigger().codec().decode(tuple.bytes());
-    return new long[] {
-      dueMillis.applyAsLong(rule, tuple),
-      rule.epochMillis() == null ? 0 : rule.epochMillis().applyAsLong(trigger),
-      rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger),
-      rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger),
-      rule.index()
-    };
-  }
-
-  private boolean accepts(RuleDef rule, Parcel tuple) {
-    if (!Tuples.hasFailed(
-        rule.leastDeliveries(), store, tuple.type(), tuple.high(), tuple.low(), tuple.row())) {
-      return false;
-    }
-    return rule.guard() == null || rule.guard().test(rule.trigger().codec().decode(tuple.bytes()));
   }
 
   private boolean isFree(Parcel it) {

@@ -254,6 +254,11 @@ public final class Agenda {
     });
   }
 
+  /** The time up to which timers are due. */
+  public long timerMillis() {
+    return timerMillis;
+  }
+
   public int openStage() {
     return openStage;
   }

@@ -56,9 +56,6 @@ public final class Context {
   /** Whether the engine's revision has all its rules paused, as a restore left them. */
   public boolean isPausedByRestore;
 
-  /** The rules that were paused in this leader's previous engine. */
-  public List<String> pausedBefore = List.of();
-
   /** Revisions from this one on are not known to differ in where a tuple belongs. */
   public int keysRevision;
 

@@ -123,37 +123,6 @@ public final class TypePlan {
         .anyMatch(it -> it.type() == table);
   }
 
-  /** Whether a paused rule would have been offered a tuple as it arrived. It runs user code. */
-  public boolean isOwedToPausedRule(Parcel tuple) {
-    return pausedRules.stream()
-        .filter(it -> it.trigger().id() == tuple.type() && isOfferedArrivals(it))
-        .anyMatch(it ->
-            UserCode.orElse(
-                () ->
-                    it.guard() == null
-                        || it.guard().test(it.trigger().codec().decode(tuple.bytes())),
-                _ -> true));
-  }
-
-  /**
-   * Whether a rule that is not among some can take tuples that those are offered as they arrive.
-   */
-  public boolean takesTriggersOf(List<String> names, RuleDef rule) {
-    return !names.contains(rule.name())
-        && schema.rules().stream()
-            .filter(it -> names.contains(it.name()) && isOfferedArrivals(it))
-            .anyMatch(it ->
-                rule.inputs().stream()
-                    .anyMatch(input ->
-                        input.type() == it.trigger()
-                            && input.kind() != InputDef.Kind.READ
-                            && input.kind() != InputDef.Kind.ALL));
-  }
-
-  private static boolean isOfferedArrivals(RuleDef rule) {
-    return !rule.isTimed() && rule.leastDeliveries() == 0;
-  }
-
   /** Whether a tuple's arrival could leave its partition smaller. */
   public boolean mayMakeRoom(int type) {
     Role role = roles[type];
