@@ -206,6 +206,35 @@ class ExpiryOrderTest {
     heal.run();
   }
 
+  /** Each hop reads the rows of one key, for as long as its own is there. */
+  record Readers() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(KEYS);
+      var holds =
+          rules.table(Hold.class, keys, Hold::key, Hold::id).expireAfter(AGE, Hold::renewed);
+      var hops = rules.bag(Hop.class, keys, Hop::key);
+      rules
+          .rule("read", hops)
+          .with(holds.rows(_ -> HERE))
+          .fire((hop, rows, out) -> {
+            if (rows.find(hop.left).isPresent()) out.emit(hops, hop);
+          });
+    }
+  }
+
+  @Test
+  void rowsThatOtherPartitionsKeepReadingExpireAllTheSame() {
+    script = new Script(5, KEYS, new Readers());
+    script.await(
+        script.space.write(new Hold(HERE, 1, now()), new Hold(HERE, 2, now()), renewed(3)));
+    script.await(script.space.write(new Hop(0, 1), new Hop(1, 2), new Hop(3, 1)));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(script.space.readAll(Match.of(Hold.class).at(HERE))))
+        .extracting(Hold::id)
+        .containsExactly(3L);
+  }
+
   /** A write has no order with such a trigger either. */
   @Test
   void knownIssueWithoutRunsItPassesATriggerAtAnotherKey() {

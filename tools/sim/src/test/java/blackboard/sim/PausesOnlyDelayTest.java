@@ -294,8 +294,7 @@ class PausesOnlyDelayTest {
   @ParameterizedTest
   @MethodSource("allFlags")
   void noOtherRuleTakesOrGathersAPausedRulesTriggers(int flags) {
-    var program =
-        new Digests((flags & 1) > 0, (flags & 2) > 0, (flags & 4) > 0, (flags & 8) > 0);
+    var program = new Digests((flags & 1) > 0, (flags & 2) > 0, (flags & 4) > 0, (flags & 8) > 0);
     script = new Script(3, 2, program);
     script.await(script.space.write(new Session(1, FAR_AHEAD), new Session(2, FAR_AHEAD)));
     pause(script.space, "alarm", true);
@@ -339,7 +338,8 @@ class PausesOnlyDelayTest {
     script = new Script(3, 2, new Helpers());
     pause(script.space, "alarm", true);
     pause(script.space, "expire Job", true);
-    script.await(script.space.write(IntStream.range(0, 12).mapToObj(id -> new Job(id, id % 2)).toList()));
+    script.await(
+        script.space.write(IntStream.range(0, 12).mapToObj(id -> new Job(id, id % 2)).toList()));
     script.runFor(10 * SECONDS);
     script.await(script.space.write(IntStream.range(-1, 11).mapToObj(Visit::new).toList()));
     script.runFor(5 * SECONDS);

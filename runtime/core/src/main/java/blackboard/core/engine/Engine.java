@@ -146,7 +146,6 @@ public final class Engine {
                     context,
                     plan,
                     room,
-                    locks,
                     matcher,
                     tally))
             .toList();

@@ -2,7 +2,6 @@ package blackboard.core.engine;
 
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.matching.Matcher;
-import blackboard.core.engine.reservations.Locks;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.GrowthAllowance;
 import blackboard.core.engine.tuples.Outputs;
@@ -25,7 +24,7 @@ public final class ExpiredRows {
 
   /** What has become of a row. */
   public sealed interface Fate {
-    /** It has been renewed, removed or lent since it was found. */
+    /** It has been renewed or removed since it was found. */
     record Spared() implements Fate {}
 
     /** So many bytes have gone to the bag. */
@@ -41,7 +40,6 @@ public final class ExpiredRows {
   private final Context context;
   private final TypePlan plan;
   private final GrowthAllowance room;
-  private final Locks locks;
   private final Matcher matcher;
   private final RuleCounters tally;
 
@@ -54,7 +52,6 @@ public final class ExpiredRows {
       Context context,
       TypePlan plan,
       GrowthAllowance room,
-      Locks locks,
       Matcher matcher,
       RuleCounters tally) {
     this.expiry = expiry;
@@ -62,7 +59,6 @@ public final class ExpiredRows {
     this.context = context;
     this.plan = plan;
     this.room = room;
-    this.locks = locks;
     this.matcher = matcher;
     this.tally = tally;
   }
@@ -78,7 +74,10 @@ public final class ExpiredRows {
             < SMALL_BAG_BYTES;
   }
 
-  /** The row is judged anew, since it or the program may have changed since it was found. */
+  /**
+   * The row is judged anew, since it or the program may have changed since it was found. No task
+   * may hold its key. None holds the bag's, since no rule may read that bag whole.
+   */
   public Fate expire(Position at, long epochMillis) {
     int table = expiry.table().id();
     long high = at.key().high();
@@ -86,8 +85,6 @@ public final class ExpiredRows {
     byte[] bytes = context.store.get(Trees.tuples(table), high, low, at.row());
     if (bytes == null || !expiry.isDue(bytes, epochMillis)) return new Fate.Spared();
     var row = new Parcel(table, high, low, at.row(), bytes);
-    // Nobody holds the bag's key, since no rule may read that bag whole.
-    if (locks.isHeld(row.spot())) return new Fate.Spared();
     if (expiry.move().isEmpty()) {
       remove(row, at);
       return new Fate.Expired(0);

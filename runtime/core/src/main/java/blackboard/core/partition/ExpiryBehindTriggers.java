@@ -10,18 +10,22 @@ import blackboard.core.verbs.Edit;
 import blackboard.program.RowExpiry;
 import blackboard.program.RuleDef;
 import blackboard.program.TupleType;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Without runs, a due row waits as a write does for the older triggers at its key, since one may
  * renew it. It also waits for those that a write passes: of merged bags, and of rules that have a
- * priority.
+ * priority. If its key is lent, it then joins that key's line.
  */
 final class ExpiryBehindTriggers implements ExpiryQueue {
   /** Triggers may wait for a lost partition. The walk then goes on, and leaves contested rows. */
@@ -32,10 +36,22 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
   private final ExpirySteps steps;
   private final List<RuleDef> unordered;
   private final ArrayDeque<Edit.Expire> inTurn = new ArrayDeque<>();
+  private final Set<Spot> inLine = new HashSet<>();
+  private final Supplier<Batch> newBatch;
+
+  /** The limits for the rows that get their keys between two turns of this queue. */
+  private @Nullable Batch whileHolding;
+
   private int waitingRows;
   private long lastMoveMillis;
 
-  ExpiryBehindTriggers(Context context, Engine engine, RowExpiry expiry, ExpirySteps steps) {
+  ExpiryBehindTriggers(
+      Context context,
+      Engine engine,
+      RowExpiry expiry,
+      ExpirySteps steps,
+      Supplier<Batch> newBatch) {
+    this.newBatch = newBatch;
     this.context = context;
     this.engine = engine;
     this.steps = steps;
@@ -107,10 +123,35 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
 
   @Override
   public void work(Batch batch) {
+    whileHolding = null;
     while (!inTurn.isEmpty() && steps.mayGoOn()) {
-      steps.expire(inTurn.remove(), batch).ifPresent(inTurn::addFirst);
+      Edit.Expire due = inTurn.remove();
+      steps.expire(due, batch, spot -> joinsLine(spot, due)).ifPresent(inTurn::addFirst);
       if (!batch.hasRoomToShare() || engine.owesMerges()) return;
     }
+  }
+
+  /** A key that tasks keep reading goes from one straight to the next, and is never free. */
+  private boolean joinsLine(Spot spot, Edit.Expire due) {
+    if (!engine.isReserved(spot)) return false;
+    if (inLine.size() < TableWalk.MOST_ROWS_AT_ONCE && inLine.add(spot)) {
+      var key = new Key(spot.high(), spot.low());
+      List<Position> rows = due.rows().stream().filter(it -> it.key().equals(key)).toList();
+      var atKey = new Edit.Expire(due.type(), rows, due.epochMillis());
+      var _ = engine.whenHolding(List.of(spot), () -> expireHeld(spot, atKey));
+    }
+    return true;
+  }
+
+  private void expireHeld(Spot spot, Edit.Expire due) {
+    inLine.remove(spot);
+    if (whileHolding == null) {
+      whileHolding = newBatch.get();
+    } else if (!whileHolding.hasRoomToShare()) {
+      inTurn.add(due);
+      return;
+    }
+    steps.expire(due, whileHolding, _ -> false).ifPresent(inTurn::add);
   }
 
   @Override

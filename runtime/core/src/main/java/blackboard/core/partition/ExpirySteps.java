@@ -5,6 +5,7 @@ import blackboard.core.engine.ExpiredRows;
 import blackboard.core.engine.ExpiredRows.Fate;
 import blackboard.core.engine.StuckRows;
 import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Spot;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.Surroundings;
 import blackboard.core.verbs.Edit;
@@ -12,6 +13,7 @@ import blackboard.wire.space.Position;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /** Expires a table's rows as tasks are run: one in each step, while batch and space have room. */
 final class ExpirySteps {
@@ -60,20 +62,32 @@ final class ExpirySteps {
         : Math.max(restEndMillis, context.clockMillis + FULL_MILLIS);
   }
 
-  /** Returns the rows that it has not come to. If it {@link #mayGoOn}, it does at least one. */
-  Optional<Edit.Expire> expire(Edit.Expire due, Batch batch) {
+  /**
+   * Returns the rows that it has not come to. If it {@link #mayGoOn}, it does at least one.
+   *
+   * @param isLent whether a row must be left as it is, since a task holds its key
+   */
+  Optional<Edit.Expire> expire(Edit.Expire due, Batch batch, Predicate<Spot> isLent) {
     List<Position> all = due.rows();
     int done = 0;
     // An arrival can leave a merge owed, after which nothing may look at the tuples.
     while (done < all.size()
         && mayGoOn()
         && (done == 0 || (batch.hasRoomToShare() && !engine.owesMerges()))) {
-      step(all.get(done++), due.epochMillis(), batch);
+      Position at = all.get(done++);
+      if (!isLent.test(new Spot(due.type(), at.key().high(), at.key().low()))) {
+        step(at, due.epochMillis(), batch);
+      }
     }
     return done == all.size()
         ? Optional.empty()
         : Optional.of(
             new Edit.Expire(due.type(), all.subList(done, all.size()), due.epochMillis()));
+  }
+
+  /** The same, leaving the rows that are lent to the next walk. */
+  Optional<Edit.Expire> expire(Edit.Expire due, Batch batch) {
+    return expire(due, batch, engine::isReserved);
   }
 
   private void step(Position at, long epochMillis, Batch batch) {

@@ -61,7 +61,8 @@ final class ExpirySweep {
               ExpiryQueue queue =
                   engine.schema().inRuns()
                       ? new ExpiryInRuns(context, surroundings.limits(), order, walk, steps)
-                      : new ExpiryBehindTriggers(context, engine, rows.expiry, steps);
+                      : new ExpiryBehindTriggers(
+                          context, engine, rows.expiry, steps, this::newBatch);
               return new Table(walk, steps, queue);
             })
             .toList();
@@ -101,12 +102,15 @@ final class ExpirySweep {
 
   private void look(Table table) {
     long startNanos = surroundings.nanos();
-    var looking = new Batch(surroundings, context.store, startNanos, 0);
     Edit.Expire due =
-        table.walk.findDue(surroundings.expiryMillis(), looking, table.queue.mostRows());
+        table.walk.findDue(surroundings.expiryMillis(), newBatch(), table.queue.mostRows());
     long spentNanos = Math.min(surroundings.nanos() - startNanos, MOST_SPENT_NANOS);
     restEndMillis = context.clockMillis + millisToEarn(spentNanos);
     if (!due.rows().isEmpty()) table.queue.add(due);
+  }
+
+  private Batch newBatch() {
+    return new Batch(surroundings, context.store, surroundings.nanos(), 0);
   }
 
   private long millisToEarn(long spentNanos) {

@@ -278,7 +278,8 @@ public final class Runner {
 
   private Attempt attempt() {
     if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, plan, throttle, crowds, matcher.claims, matcher.retried, buffer);
+      batchsAttempt =
+          new Attempt(context, plan, throttle, crowds, matcher.claims, matcher.retried, buffer);
     }
     return batchsAttempt;
   }

@@ -42,7 +42,11 @@ public final class PausedTriggers {
   private boolean ignoresTimers;
   private final boolean passesRestored;
 
-  PausedTriggers(Context context, TypePlan plan, PriorClaims claims, ToLongBiFunction<RuleDef, Parcel> dueMillis) {
+  PausedTriggers(
+      Context context,
+      TypePlan plan,
+      PriorClaims claims,
+      ToLongBiFunction<RuleDef, Parcel> dueMillis) {
     this.claims = claims;
     this.store = context.store;
     passesRestored = context.isPausedByRestore && plan.schema.inRuns();
@@ -125,7 +129,8 @@ public final class PausedTriggers {
         // One for which the rule throws waits to be parked, and may be why the rule is paused.
         long due =
             UserCode.orElse(
-                () -> claims.accepts(rule, tuple) ? dueMillis.applyAsLong(rule, tuple) : NEVER, _ -> 0L);
+                () -> claims.accepts(rule, tuple) ? dueMillis.applyAsLong(rule, tuple) : NEVER,
+                _ -> 0L);
         if (due <= timerMillis) {
           witness = tuple;
           return true;

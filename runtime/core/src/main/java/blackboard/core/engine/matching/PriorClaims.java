@@ -90,7 +90,8 @@ public final class PriorClaims {
   }
 
   /** A rule whose code throws has the tuple, since that may be why it is paused. */
-  private Optional<RuleDef> claimant(List<RuleDef> rules, Parcel tuple, Predicate<RuleDef> isFirst) {
+  private Optional<RuleDef> claimant(
+      List<RuleDef> rules, Parcel tuple, Predicate<RuleDef> isFirst) {
     for (RuleDef rule : rules) {
       try {
         if (rule.trigger().id() == tuple.type() && accepts(rule, tuple) && isFirst.test(rule)) {

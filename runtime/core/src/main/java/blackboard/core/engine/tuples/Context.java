@@ -5,7 +5,6 @@ import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.TraceEvent;
-import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 
