@@ -38,6 +38,9 @@ public enum FormatChange {
   /** A deploy has the new keys of rows in doubt watched for removals. */
   EXPECTED_ROWS(8),
 
+  /** In a large cluster, a node invites those to which it posts run after run to dial it. */
+  SHORTCUTS(8),
+
   /** A backup says whether its space was protected. */
   PROTECTED_COPIES(8),
 

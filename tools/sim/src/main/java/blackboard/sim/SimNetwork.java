@@ -33,6 +33,11 @@ final class SimNetwork {
 
   private record Listener(SimProcess process, Receiver receiver) {}
 
+  /** Sees each frame as it is sent. */
+  interface Tap {
+    void sent(String from, String to, ByteBuffer frame);
+  }
+
   private record Direction(String from, String to) {}
 
   private record Cut(int count, long sinceNanos) {
@@ -62,6 +67,7 @@ final class SimNetwork {
   private int endCount;
   private long handshakeNanos;
   private long frameCount;
+  private @Nullable Tap tap;
 
   SimNetwork(Timeline timeline, Dice dice, Weather weather, Coverage coverage) {
     this.timeline = timeline;
@@ -189,6 +195,10 @@ final class SimNetwork {
     return frameCount;
   }
 
+  void tap(Tap next) {
+    tap = next;
+  }
+
   /** How many bytes have arrived at an address. */
   long bytesTo(String address) {
     return bytesTo.getOrDefault(address, 0L);
@@ -302,6 +312,9 @@ final class SimNetwork {
 
     private void enqueue(byte[][] parts) {
       frameCount++;
+      if (tap != null) {
+        tap.sent(process.address(), remote, ByteBuffer.wrap(join(parts)));
+      }
       outgoing.add(parts);
       outgoingBytes += length(parts);
       transmitSoon();

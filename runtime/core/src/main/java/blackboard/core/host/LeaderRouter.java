@@ -5,6 +5,7 @@ import blackboard.core.mesh.Detours;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.PeerMessage;
 import blackboard.core.mesh.PeerMessage.Hint;
+import blackboard.core.mesh.PeerMessage.Invitation;
 import blackboard.core.mesh.PeerMessage.Post;
 import blackboard.core.mesh.PeerMessage.Relayed;
 import blackboard.wire.Group;
@@ -28,6 +29,7 @@ final class LeaderRouter {
   private final Owner owner;
   private final Links links;
   private final Detours detours;
+  private final Shortcuts shortcuts;
   private final Function<Group, @Nullable Replica> replicas;
   private final IntPredicate isStopping;
   private final Map<Group, Integer> hints = new HashMap<>();
@@ -53,6 +55,19 @@ final class LeaderRouter {
     this.links = links;
     this.detours = detours;
     this.replicas = replicas;
+    shortcuts = new Shortcuts(owner, links);
+  }
+
+  void tick(int millis) {
+    for (int node : shortcuts.tick(millis, it -> links.vitalsOf(firstHop(it)).limps())) {
+      dispatch(node, new Invitation(self));
+    }
+  }
+
+  void receive(Invitation invitation) {
+    if (invitation.node() != self) {
+      shortcuts.accept(invitation);
+    }
   }
 
   void send(Group from, Group to, byte[] body, int lingerMillis) {
@@ -84,7 +99,14 @@ final class LeaderRouter {
             : otherReplica(post.to(), post.hops() + misses.getOrDefault(post.to(), 0));
     if (next != 0 && post.hops() < MAX_HOPS) {
       Post onward = post.onward();
-      if (isRelayed(post, next)) {
+      // One that lingers is among so many that it does better to share a relay's frames.
+      boolean isUrgent = post.lingerMillis() <= 0;
+      if (isUrgent && post.origin() == self) {
+        shortcuts.notePostTo(next);
+      }
+      if (isUrgent && shortcuts.leadTo(next)) {
+        links.send(next, onward);
+      } else if (isRelayed(post, next)) {
         dispatch(next, onward);
         copyIfSlowToOpen(firstHop(next), next, onward);
       } else {
@@ -98,7 +120,7 @@ final class LeaderRouter {
   private boolean isRelayed(Post post, int node) {
     if (post.lingerMillis() != Leadership.DIRECT) {
       // On a link that has failed, it can get round a cut.
-      return post.hops() == 0 || !links.linked().contains(node);
+      return post.hops() == 0 || (!links.isOpen(node) && links.reachable(node));
     }
     // The links that it will need again are opened by StandbyLinks, if the node has any.
     return !links.isOpen(node)
@@ -132,14 +154,18 @@ final class LeaderRouter {
 
   /**
    * The best relay to a node, or else the node itself. A relay that limps is still quicker than a
-   * handshake, and where many limp in turn, going round them would open a link to every node.
+   * handshake, which is left to {@link Shortcuts}.
    */
   private int firstHop(int node) {
     int relay = bestRelay(node, it -> !links.vitalsOf(it).limps());
-    if (relay == 0 && !links.isOpen(node)) {
-      relay = bestRelay(node, links::isOpen);
+    if (links.isOpen(relay)) {
+      return relay;
     }
-    return relay == 0 ? node : relay;
+    if (relay == 0 && links.isOpen(node)) {
+      return node;
+    }
+    int open = bestRelay(node, links::isOpen);
+    return open != 0 ? open : relay != 0 ? relay : node;
   }
 
   private int bestRelay(int node, IntPredicate isFit) {

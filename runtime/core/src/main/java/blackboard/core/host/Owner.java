@@ -23,13 +23,6 @@ public interface Owner extends Peers {
     return true;
   }
 
-  /**
-   * The nodes that should pass on posts for another, the better first; none to send them direct.
-   */
-  default List<Integer> relays(int node) {
-    return List.of();
-  }
-
   /** Every node that {@link #relays} may name, or to which this one may have to pass a post. */
   default List<Integer> allRelays() {
     return List.of();

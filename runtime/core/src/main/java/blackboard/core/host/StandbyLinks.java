@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * journal/a-thousand-nodes-under-churn.md.
  */
 final class StandbyLinks {
-  /** On a direct link, 0.4.0 ignores this. It opens the link and keeps it from being idle. */
-  private static final Knock KNOCK = new Knock(false, false);
+  /** This opens a link, and keeps it from being idle. */
+  static final Knock KNOCK = new Knock(false, false);
 
   private static final int TURN_MILLIS = 1000;
   private static final int TURNS = HostTimings.STANDBY_KNOCK_MILLIS / TURN_MILLIS;

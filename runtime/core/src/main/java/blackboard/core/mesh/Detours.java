@@ -229,6 +229,12 @@ public final class Detours {
     if (!direct.isSwamped()) {
       reachable(bridges).forEach(through -> knock(node, through, new Knock(false, true)));
     }
+    // Among many nodes, few others have a link to both ends.
+    if (way.fruitlessMillis <= millis) {
+      reachable(peers.relays(node)).stream()
+          .filter(direct.linked()::contains)
+          .forEach(through -> knock(node, through, new Knock(false, false)));
+    }
     boolean insists = way.fruitlessMillis > INSIST_AFTER_MILLIS && peers.isUp(node);
     tryNext(node, way, direct.linked(), insists ? 1 : TRIES_PER_TICK, insists);
     if (insists) {

@@ -28,7 +28,7 @@ public sealed interface PeerMessage {
   /** Where to send the next post for a group; 0 if the sender does not know either. */
   record Hint(Group group, int leader) implements PeerMessage {}
 
-  /** A post or a hint, to be passed on to another node. */
+  /** A post, a hint or an invitation, to be passed on to another node. */
   record Relayed(int node, PeerMessage message) implements PeerMessage {}
 
   /** A message on its way round a cut link; see {@link Detours}. */
@@ -62,4 +62,8 @@ public sealed interface PeerMessage {
   /** The sender was asked to stop, and is about to. */
   @Since(5)
   record Stopping() implements PeerMessage {}
+
+  /** This node, which sent it by a relay, would like to be dialled. */
+  @Since(8)
+  record Invitation(int node) implements PeerMessage {}
 }

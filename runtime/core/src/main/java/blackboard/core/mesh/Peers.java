@@ -70,6 +70,13 @@ public interface Peers {
     return false;
   }
 
+  /**
+   * The nodes that should pass on posts for another, the better first; none to send them direct.
+   */
+  default List<Integer> relays(int node) {
+    return List.of();
+  }
+
   /** Why the node has no room for more tuples, in words for a user, or empty if it has. */
   default Optional<String> full() {
     return Optional.empty();
