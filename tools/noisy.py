@@ -83,8 +83,8 @@ class Theft:
     SECONDS = (60, 1.5)
     WEIGHTS = (0.84, 0.55)
 
-    def __init__(self, dice: random.Random, median: float, stuck: float) -> None:
-        self.dice, self.median, self.stuck = dice, median, stuck
+    def __init__(self, dice: random.Random, median: float, stuck: float, wavers: bool) -> None:
+        self.dice, self.median, self.stuck, self.wavers = dice, median, stuck, wavers
         self.drifts = [dice.gauss(0, 1) for _ in self.SECONDS]
         self.drawn_at = time.monotonic()
 
@@ -96,14 +96,26 @@ class Theft:
             self.drifts[i] = kept * self.drifts[i] + math.sqrt(1 - kept**2) * self.dice.gauss(
                 0, 1
             )
+        if self.stuck and self.wavers:
+            return min(0.7, self.stuck * math.exp(0.4 * self.drifts[-1]))
         drift = sum(weight * each for weight, each in zip(self.WEIGHTS, self.drifts))
         return self.stuck or max(0.005, min(0.7, self.median * math.exp(1.22 * drift)))
 
 
+def choose_victims(options: argparse.Namespace) -> set[int]:
+    words = options.victims or str(options.nodes - 1)
+    if words.startswith("@"):
+        words = Path(words[1:]).read_text()
+    return {int(word) for word in words.replace(",", " ").split()}
+
+
 def steal(machines: list[Machine], options: argparse.Namespace, done: threading.Event) -> None:
-    dice, last = random.Random(options.seed), len(machines) - 1
-    thefts = [Theft(dice, options.steal, options.stuck * (i == last)) for i in range(last + 1)]
-    due = [(time.monotonic(), i, True) for i in range(last + 1) if options.steal or i == last]
+    dice, victims = random.Random(options.seed), choose_victims(options)
+    everyone = range(len(machines))
+    thefts = [
+        Theft(dice, options.steal, options.stuck * (i in victims), options.waver) for i in everyone
+    ]
+    due = [(time.monotonic(), i, True) for i in everyone if options.steal or i in victims]
     while not done.wait(max(0, due[0][0] - time.monotonic())):
         _, i, stops = heapq.heappop(due)
         for process in machines[i]:
@@ -157,7 +169,9 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--delay", type=float, default=0.5, help="ms each way; the relay's timer adds about 0.5")
     add("--mbit", type=float, default=1000)
     add("--steal", type=float, default=0.045, help="the median share; 0 for none")
-    add("--stuck", type=float, default=0, help="a share that the last node always loses")
+    add("--stuck", type=float, default=0, help="a share that the victims always lose")
+    add("--victims", help="nodes from 0, as 1,2,3 or @FILE, which --first may write; else the last")
+    add("--waver", action="store_true", help="the victims' share drifts over seconds")
     add("--slice", type=float, default=5, help="the mean stop, in ms")
     add("--first", help="a shell command, such as a load, to run before any time is stolen")
     add("--port", type=int, default=7100, help="the nodes' ports, then the relays', then HTTP's")

@@ -14,6 +14,9 @@ public enum FormatChange {
   /** A restore's pause covers every rule, is told from an operator's, and is lifted at once. */
   RESTORED_PAUSES(8),
 
+  /** A node reports the time that is stolen from it, and replicas move away for that. */
+  REPORTED_THEFT(8),
+
   /** A node accepts named tokens under a lease, and the map lists those that left unheard. */
   NODE_LEASES(8),
 

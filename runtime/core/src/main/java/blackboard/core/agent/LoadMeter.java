@@ -5,6 +5,7 @@ import blackboard.core.host.Host;
 import blackboard.core.machine.Allowance;
 import blackboard.core.partition.Partition;
 import blackboard.core.room.Quota;
+import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -29,6 +30,7 @@ final class LoadMeter {
   private static final int NOISE = 30;
 
   private static final int NOISE_TASKS = 1000;
+  private static final int NOISE_STOLEN_PERCENT = 3;
 
   private static final class Gauge {
     final Partition partition;
@@ -162,7 +164,13 @@ final class LoadMeter {
   /** The last window's load, with the holdings of this moment. */
   NodeLoad current() {
     return new NodeLoad(
-        self, latest.cores(), latest.work(), latest.backlog(), latest.leading(), holdings());
+        self,
+        latest.cores(),
+        latest.work(),
+        latest.backlog(),
+        latest.leading(),
+        holdings(),
+        latest.stolenPercent());
   }
 
   /** Notes a map that is on disk. */
@@ -204,7 +212,7 @@ final class LoadMeter {
     long elapsedNanos = parts.network().nanos() - readAtNanos;
     if (elapsedNanos >= config.tuning().loadWindowMillis() * 1_000_000) {
       readAtNanos += elapsedNanos;
-      latest = read(elapsedNanos);
+      latest = read(elapsedNanos, map);
     }
     if (parts.storage().hasNoRoomForBlob()) {
       // A disk that is full is a reason to leave, so that cannot wait for a saved map.
@@ -247,7 +255,7 @@ final class LoadMeter {
         overload.spare());
   }
 
-  private NodeLoad read(long elapsedNanos) {
+  private NodeLoad read(long elapsedNanos, ClusterMap map) {
     List<NodeLoad.GroupLoad> leading = new ArrayList<>();
     long backlog = 0;
     for (var entry : gauges.entrySet()) {
@@ -272,7 +280,8 @@ final class LoadMeter {
     long usedNanos = parts.cpuNanos().getAsLong() - cpuNanos;
     cpuNanos += usedNanos;
     int work = aboveNoise(1000.0 * usedNanos / elapsedNanos);
-    return new NodeLoad(self, config.cores(), work, backlog, leading, holdings());
+    int stolen = map.level().has(FormatChange.REPORTED_THEFT) ? host.lastingStolenPercent() : 0;
+    return new NodeLoad(self, config.cores(), work, backlog, leading, holdings(), stolen);
   }
 
   private static int aboveNoise(double work) {
@@ -282,6 +291,7 @@ final class LoadMeter {
   private static boolean differs(NodeLoad old, NodeLoad now) {
     if (differs(old.work(), now.work(), NOISE)
         || differs(old.backlog(), now.backlog(), NOISE_TASKS)
+        || differs(old.stolenPercent(), now.stolenPercent(), NOISE_STOLEN_PERCENT)
         || differs(old.holdings(), now.holdings())
         || old.leading().size() != now.leading().size()) {
       return true;

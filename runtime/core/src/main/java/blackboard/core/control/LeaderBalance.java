@@ -114,7 +114,10 @@ final class LeaderBalance {
           && weight(group) >= leastWeight) {
         for (int node : placement.replicas()) {
           Share to = tally.share(node);
-          if (to != from && to.moves == 0 && ReplicaSpread.canTake(to.member)) {
+          if (to != from
+              && to.moves == 0
+              && ReplicaSpread.canTake(to.member)
+              && !loads.isWorse(node, from.id())) {
             steps.add(new Step(group, to, before));
           }
         }
@@ -149,6 +152,7 @@ final class LeaderBalance {
             && !loads.isResting(group)
             && heavy.burden(loads.work(group)) >= margin
             && to.weightWith(loads.work(group)) < limit(heavy)
+            && !loads.isWorse(to.id(), heavy.id())
             && movable.test(group, heavy, to)) {
           tally.replaceAndLead(group, heavy.id(), to.id());
           loads.moved(group);

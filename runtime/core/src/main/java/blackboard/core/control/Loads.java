@@ -29,6 +29,12 @@ final class Loads {
   /** A node that gains this part of its capacity between two reports is filling fast. */
   private static final double SURGE = 0.25;
 
+  /** A node that loses so much of its time is robbed, and one that loses under half is quiet. */
+  private static final int ROBBED_PERCENT = 25;
+
+  /** After ten minutes, a machine's loss says nothing of the next. */
+  private static final int REVIEWS_TO_FORGET_THEFT = 40;
+
   private final long beatsPerReview;
   private final TreeMap<Integer, NodeLoad> nodes = new TreeMap<>();
   private final Map<Group, Integer> reported = new HashMap<>();
@@ -38,6 +44,7 @@ final class Loads {
   private final Map<Integer, Long> awaitedSinceBeat = new HashMap<>();
   private final Map<Integer, Long> crampedUntilBeat = new HashMap<>();
   private final Map<Integer, Long> shedsAgainAtBeat = new HashMap<>();
+  private final Map<Integer, Long> robbedUntilBeat = new HashMap<>();
   private boolean holdingsChanged;
   private long beats;
 
@@ -52,6 +59,7 @@ final class Loads {
   void report(NodeLoad load) {
     NodeLoad before = nodes.put(load.node(), load);
     holdingsChanged |= before == null || !before.holdings().equals(load.holdings());
+    holdingsChanged |= isRobbed(load.node());
     if (before != null
         && sizeBytes(load) - sizeBytes(before) > SURGE * load.holdings().capacityBytes()) {
       outdatedUntilBeat = beats + 2 * beatsPerReview / WINDOWS_PER_REVIEW;
@@ -89,9 +97,13 @@ final class Loads {
         awaitedSinceBeat.putIfAbsent(member.id(), beats);
       }
     }
+    nodes.keySet().stream()
+        .filter(this::isRobbed)
+        .forEach(it -> robbedUntilBeat.put(it, beats + REVIEWS_TO_FORGET_THEFT * beatsPerReview));
     boolean due = holdingsChanged || beats == outdatedUntilBeat;
     holdingsChanged = false;
     due |= crampedUntilBeat.values().removeIf(beat -> beat <= beats);
+    due |= robbedUntilBeat.values().removeIf(beat -> beat <= beats);
     due |= shedsAgainAtBeat.values().removeIf(beat -> beat <= beats);
     return (beats % beatsPerReview == 0 && review(map)) || due;
   }
@@ -170,6 +182,39 @@ final class Loads {
   /** A partition's lasting work, in thousandths of a core. */
   int work(Group group) {
     return lasting.getOrDefault(group, 0);
+  }
+
+  /** The same as last reported, which may be a burst's. */
+  int latestWork(Group group) {
+    return reported.getOrDefault(group, 0);
+  }
+
+  /** Whether a node last said that it leads a group. */
+  boolean leads(int node, Group group) {
+    NodeLoad load = nodes.get(node);
+    return load != null && load.leading().stream().anyMatch(it -> it.group().equals(group));
+  }
+
+  int stolenPercent(int node) {
+    NodeLoad load = nodes.get(node);
+    return load == null ? 0 : load.stolenPercent();
+  }
+
+  boolean isRobbed(int node) {
+    return stolenPercent(node) >= ROBBED_PERCENT;
+  }
+
+  boolean isQuiet(int node) {
+    return 2 * stolenPercent(node) < ROBBED_PERCENT;
+  }
+
+  boolean hasLongBeenSpared(int node) {
+    return isQuiet(node) && !robbedUntilBeat.containsKey(node);
+  }
+
+  /** Whether work that went from one node to another would go to a robbed one from a better. */
+  boolean isWorse(int to, int from) {
+    return isRobbed(to) && !isRobbed(from);
   }
 
   boolean isResting(Group group) {

@@ -21,10 +21,10 @@ import java.util.stream.Stream;
 /**
  * One round of deciding which replicas should move. Safety comes first: replicas on dead or
  * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it relieves
- * nodes that are short of room, parts two nodes that share too many partitions, evens out the
- * number of replicas on each node, and last the leaders. A group makes one move at a time and a
- * node takes part in only a few, so a large change takes many rounds. Repairs have turns of their
- * own, so they never wait for other moves.
+ * nodes that are short of room, takes replicas off robbed machines, parts two nodes that share too
+ * many partitions, evens out the number of replicas on each node, and last the leaders. A group
+ * makes one move at a time and a node takes part in only a few, so a large change takes many
+ * rounds. Repairs have turns of their own, so they never wait for other moves.
  *
  * <p>It only edits the map. Each group's own leader carries a move out, so a move outlives any
  * node.
@@ -42,6 +42,7 @@ final class Planner {
   private final List<Group> homeless = new ArrayList<>();
   private final Loads loads;
   private final Arrivals arrivals;
+  private final Exiles exiles;
   private final IntPredicate isDead;
   private final int movesPerNode;
   private final ClusterMap map;
@@ -50,7 +51,14 @@ final class Planner {
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
 
-  Planner(MapDraft draft, Tuning tuning, IntPredicate isDead, Loads loads, Arrivals arrivals) {
+  Planner(
+      MapDraft draft,
+      Tuning tuning,
+      IntPredicate isDead,
+      Loads loads,
+      Arrivals arrivals,
+      Exiles exiles) {
+    this.exiles = exiles;
     this.loads = loads;
     this.arrivals = arrivals;
     this.isDead = isDead;
@@ -80,7 +88,9 @@ final class Planner {
       for (Group group : tally.groups()) {
         separate(group);
       }
-      room.relieve(this::mayReplace);
+      room.relieve(this::mayRelieve);
+      exiles.keepThoseOf(map);
+      new Refuge(tally, loads, exiles, this::mayFlee).plan();
       for (Group group : tally.groups()) {
         widen(group);
       }
@@ -346,17 +356,34 @@ final class Planner {
   }
 
   private boolean mayReplace(Group group, Share from, Share to) {
+    return keepsApart(group, from, to) && room.allows(group, from, to);
+  }
+
+  /** Whether a move may start now, and leaves the replicas no nearer to each other. */
+  private boolean keepsApart(Group group, Share from, Share to) {
     Placement placement = tally.placement(group);
     if (to.moves >= movesPerNode || placement.replicas().contains(to.id()) || !isFree(placement)) {
       return false;
     }
     List<Member> others = tally.others(placement, from.id());
-    return room.allows(group, from, to)
-        && ReplicaSpread.overlap(others, to.member) <= ReplicaSpread.overlap(others, from.member);
+    return ReplicaSpread.overlap(others, to.member) <= ReplicaSpread.overlap(others, from.member);
+  }
+
+  private boolean mayRelieve(Group group, Share from, Share to) {
+    return mayReplace(group, from, to)
+        && (room.isTight(from) || !loads.isWorse(to.id(), from.id()));
+  }
+
+  /** Such replicas are small, so they need not go to a node that is emptier. */
+  private boolean mayFlee(Group group, Share from, Share to) {
+    return keepsApart(group, from, to)
+        && room.fitsWell(group, to)
+        && tally.pairs(group).allows(tally.placement(group).replicas(), from.id(), to.id());
   }
 
   private boolean mayBalance(Group group, Share from, Share to) {
     return mayReplace(group, from, to)
+        && !loads.isWorse(to.id(), from.id())
         && tally.pairs(group).allows(tally.placement(group).replicas(), from.id(), to.id());
   }
 
@@ -383,11 +410,15 @@ final class Planner {
   }
 
   private void evenOutReplicas() {
+    for (Exiles.Exile exile : exiles.all()) {
+      tally.share(exile.home()).lent++;
+      tally.share(exile.at()).lent--;
+    }
     List<Share> bySize = new ArrayList<>(tally.takers());
     boolean moved = true;
     while (moved) {
       moved = false;
-      bySize.sort(Comparator.comparingInt(share -> share.partitions.size()));
+      bySize.sort(Comparator.comparingInt(Share::count));
       for (Share to : bySize) {
         moved |= to.moves < movesPerNode && takeOne(to, bySize.reversed());
       }
@@ -396,7 +427,7 @@ final class Planner {
 
   private boolean takeOne(Share to, List<Share> fullestFirst) {
     for (Share from : fullestFirst) {
-      if (from.partitions.size() - to.partitions.size() < 2) {
+      if (from.count() - to.count() < 2) {
         return false;
       }
       // Where busy partitions are led is for the balance of leaders to say.

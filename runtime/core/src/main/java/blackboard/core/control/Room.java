@@ -69,6 +69,10 @@ final class Room {
         || (isKnown(group, to) && !loads.wasLatelyFull(to.id()) && fillWith(group, to) <= TIGHT);
   }
 
+  boolean isTight(Share node) {
+    return isFull(node) || node.fill(0) > TIGHT;
+  }
+
   /** Ranks the places for a replica, the lowest first. All that have plenty of room are equal. */
   double crowding(Group group, Share to) {
     return Math.max(ROOMY, fillWith(group, to)) + (loads.wasLatelyFull(to.id()) ? 1 : 0);

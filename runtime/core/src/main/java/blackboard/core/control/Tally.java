@@ -34,6 +34,9 @@ final class Tally {
 
     int leads;
 
+    /** How many more of its replicas are {@link Exiles} elsewhere than others' are here. */
+    int lent;
+
     /** The tuples in its partitions. */
     long sizeBytes;
 
@@ -69,6 +72,11 @@ final class Tally {
     /** The share of its capacity that it would use with this many more bytes. */
     double fill(long moreBytes) {
       return (double) (sizeBytes + moreBytes) / capacityBytes;
+    }
+
+    /** The number of its replicas, for evening those out. */
+    int count() {
+      return partitions.size() + lent;
     }
 
     int countIn(int space) {

@@ -6,6 +6,7 @@ import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.Vitals;
 import blackboard.core.raft.Raft;
+import blackboard.wire.Group;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,9 +23,6 @@ final class Leads {
   /** For so long a follower's beats may not count a lead that it was handed. */
   private static final long UNTOLD_NANOS = 3L * CHECKUP_MILLIS * 1_000_000;
 
-  /** The weight of a checkup in a node's lasting loss, which thus covers about two seconds. */
-  private static final double NEWEST_WEIGHT = 0.25;
-
   /**
    * A new coordinator must hear from every partition before any run goes on. With so many children
    * that costs a run ten times what a bearable loss does (journal/leads-that-pile-up.md).
@@ -32,6 +30,12 @@ final class Leads {
   private static final int MANY_CHILDREN = 100;
 
   private static final int COORDINATORS_BEARABLE_PERCENT = 40;
+
+  /** No run waits for the control group, and a new leader forgets what the nodes have reported. */
+  private static final int CONTROLS_BEARABLE_PERCENT = 60;
+
+  private static final int ROBBED_PERCENT = 20;
+  private static final double LEAST_SPEEDUP_AMONG_ROBBED = 1.5;
 
   private record Handed(int node, long nanos) {}
 
@@ -48,29 +52,20 @@ final class Leads {
   private final Owner owner;
   private final Loop loop;
   private final ArrayDeque<Handed> untold = new ArrayDeque<>();
-  private final Map<Integer, Double> lastingStolenPercents = new HashMap<>();
-  private double ownLastingStolenPercent;
+  final Thefts thefts;
   private boolean limpsForTheft;
 
   Leads(Links links, Owner owner, Loop loop) {
     this.links = links;
     this.owner = owner;
     this.loop = loop;
+    thefts = new Thefts(links);
   }
 
   /** A spell of a second or two is over before a busy lead's move has paid for itself. */
   void noteCheckup(boolean isForTheft) {
     limpsForTheft = isForTheft;
-    ownLastingStolenPercent = lasting(ownLastingStolenPercent, links.ownVitals());
-    lastingStolenPercents.keySet().retainAll(links.linked());
-    for (int node : links.linked()) {
-      double before = lastingStolenPercents.getOrDefault(node, 0.0);
-      lastingStolenPercents.put(node, lasting(before, links.vitalsOf(node)));
-    }
-  }
-
-  private static double lasting(double before, Vitals now) {
-    return before + NEWEST_WEIGHT * (now.stolenPercent() - before);
+    thefts.noteCheckup();
   }
 
   /**
@@ -90,16 +85,15 @@ final class Leads {
     Map<Integer, Integer> handed = new HashMap<>();
     for (Replica replica : led) {
       boolean isBusy = workOf(replica) > 0;
-      boolean bearsTheft =
-          ownLastingStolenPercent < COORDINATORS_BEARABLE_PERCENT && coordinatesMany(replica);
-      var staying = new Prospect(own, ownLastingStolenPercent, busyLeads);
+      boolean bearsTheft = thefts.own().lately() < bearablePercent(replica);
+      var staying = new Prospect(own, thefts.own().lately(), busyLeads);
       List<Integer> takers =
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
               .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), own))
               .filter(node ->
                   toAnyone
-                      || !bearsTheft
+                      || !(bearsTheft || isRobbedToo(node))
                       || !isOnlyRobbed(own, links.vitalsOf(node), limpsForTheft))
               .filter(
                   node -> toAnyone || !isBusy || pays(staying, withOneMore(node), limpsForTheft))
@@ -128,15 +122,27 @@ final class Leads {
     return owner.work(replica.group).orElse(limpsForTheft ? 1 : 0);
   }
 
-  private static boolean coordinatesMany(Replica replica) {
-    return replica.group.partition() == 0 && replica.children().size() >= MANY_CHILDREN;
+  private static int bearablePercent(Replica replica) {
+    if (replica.group.equals(Group.CONTROL)) {
+      return CONTROLS_BEARABLE_PERCENT;
+    }
+    boolean coordinatesMany =
+        replica.group.partition() == 0 && replica.children().size() >= MANY_CHILDREN;
+    return coordinatesMany ? COORDINATORS_BEARABLE_PERCENT : 0;
+  }
+
+  /** Of robbed replicas, one or another is always far less slow for a moment. */
+  private boolean isRobbedToo(int follower) {
+    double theirs = thefts.of(follower).atMost();
+    return theirs >= ROBBED_PERCENT
+        && 100 - theirs < LEAST_SPEEDUP_AMONG_ROBBED * (100 - thefts.own().atLeast());
   }
 
   private Prospect withOneMore(int node) {
     Vitals vitals = links.vitalsOf(node);
     return new Prospect(
         vitals,
-        lastingStolenPercents.getOrDefault(node, 0.0),
+        thefts.of(node).lately(),
         vitals.busyLeads() + untold.stream().filter(it -> it.node == node).count() + 1);
   }
 

@@ -51,6 +51,7 @@ public final class PaperCluster implements Leadership {
   IntPredicate isFull = _ -> false;
   IntPredicate takesCopies = _ -> true;
   IntPredicate reports = _ -> true;
+  IntUnaryOperator stolenPercent = _ -> 0;
   IntUnaryOperator cores = _ -> 4;
 
   private final Function<Integer, String> hostOf;
@@ -182,7 +183,14 @@ public final class PaperCluster implements Leadership {
         List<NodeLoad.GroupLoad> led = leading.getOrDefault(node, List.of());
         send(
             new ControlRequest.ReportLoad(
-                new NodeLoad(node, member.profile().cores(), 0, 0, led, holdings)));
+                new NodeLoad(
+                    node,
+                    member.profile().cores(),
+                    0,
+                    0,
+                    led,
+                    holdings,
+                    stolenPercent.applyAsInt(node))));
       }
     }
   }

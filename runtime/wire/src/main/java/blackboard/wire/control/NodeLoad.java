@@ -1,6 +1,7 @@
 package blackboard.wire.control;
 
 import blackboard.wire.Group;
+import blackboard.wire.codec.Since;
 import java.util.List;
 
 /**
@@ -9,9 +10,21 @@ import java.util.List;
  * @param work what its whole process uses
  * @param backlog tasks waiting in the partitions that it leads
  * @param leading the partitions that it has led for long enough to measure
+ * @param stolenPercent the share of the last ten seconds or so in which its machine stood still
  */
 public record NodeLoad(
-    int node, int cores, int work, long backlog, List<GroupLoad> leading, Holdings holdings) {
+    int node,
+    int cores,
+    int work,
+    long backlog,
+    List<GroupLoad> leading,
+    Holdings holdings,
+    @Since(8) int stolenPercent) {
+  public NodeLoad(
+      int node, int cores, int work, long backlog, List<GroupLoad> leading, Holdings holdings) {
+    this(node, cores, work, backlog, leading, holdings, 0);
+  }
+
   /**
    * The tuples that a node holds.
    *
