@@ -13,7 +13,6 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
 | `feed-that-never-runs-loads` | The loader does not ask whether any service has a day. |
 | `write-starves-at-busy-row` | `WaitingCalls.endHolds` takes a call out of a key's line after a while, and its next copy joins the end. Rounds keep their places. Clients' calls could go ahead of rounds. |
-| `shorter-expiry-stops-space` | `ExpiryCheck.onHeld` exports the whole bag inside the hold. Each leader could tell its oldest tuple's age. New since 0.7.0. |
 | `PausesOnlyDelayTest.knownIssueAtTheResume…` | A partition lends keys before it runs its backlog. [The design](a-pause-only-delays.md#tuples-among-a-rivals-inputs) says what a fix must mind. |
 | `rerun-release-loses-closure` | The next command [does not continue an unfinished round](traffic-belongs-to-roads.md), so the road's traffic is a leftover. |
 | None: a lagging service with `write` stays ready | `Twins.call` writes an `Outpost`, which that role may not, and the refusal is swallowed. The call needs a record of its own. |

@@ -8,4 +8,4 @@
 
 **Fix.** It does so on the client's loop. The other timers that this release adds were searched for the same mistake.
 
-**Test.** None, since the simulator has one thread. `shorter-expiry-stops-space` showed it.
+**Test.** None, since the simulator has one thread. The script of [a long hold](shorter-expiry-stops-space.md) showed it.

@@ -49,6 +49,9 @@ public enum FormatChange {
 
   /** Regional services greet each other in a way that a shut-out one refuses. */
   NEW_GREETING_OF_SERVICES(8),
+
+  /** Leaders count a bag's old tuples for a deploy, which would otherwise read them all. */
+  COUNTED_AGES(8),
   ;
 
   private final int level;

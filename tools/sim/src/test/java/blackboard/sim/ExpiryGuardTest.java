@@ -169,6 +169,19 @@ class ExpiryGuardTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false,-1", "true,3600"})
+  void itDoesNotReadABagWhileItHoldsTheSpace(boolean inRuns, int presentSeconds) {
+    script = new Script(3, 2, new Books(inRuns, NEVER, presentSeconds));
+    write(0, 30_000, Receipt::new);
+    script.finish();
+    String operator = script.clients.process.address();
+    long before = script.world.network().bytesTo(operator);
+
+    deploy(new Books(inRuns, NEVER, 1000));
+    assertThat(script.world.network().bytesTo(operator) - before).isLessThan(100_000);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAddedDeadlineDoesNotFireOnStoredTuplesUnasked(boolean fieldComesFirst) {
     script = new Script(3, 2, new Plain());

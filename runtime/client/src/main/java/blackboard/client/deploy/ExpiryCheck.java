@@ -1,6 +1,7 @@
 package blackboard.client.deploy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -13,6 +14,11 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.Content;
 import java.util.List;
+import java.util.ArrayList;
+import blackboard.wire.FormatChange;
+import blackboard.program.TupleType;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -73,9 +79,33 @@ final class ExpiryCheck {
         isSnapshotClear && since != NO_VERSION
             ? count(byFields, held(open, revision, since)).thenApply(String::isEmpty)
             : completedFuture(false);
+    boolean leadersCount = client.level().has(FormatChange.COUNTED_AGES);
     return areFieldsClear
-        .thenCompose(isClear -> count(isClear ? byAge : all, held(open, revision, NO_VERSION)))
-        .thenAccept(ExpiryCheck::refuseAny);
+        .thenCompose(isClear -> {
+          List<Surprise> toRead =
+              all.stream().filter(it -> byAge.contains(it) ? !leadersCount : !isClear).toList();
+          List<CompletableFuture<String>> effects = new ArrayList<>();
+          effects.add(count(toRead, held(open, revision, NO_VERSION)));
+          if (leadersCount) byAge.forEach(it -> effects.add(countAtLeaders(open, revision, it)));
+          return Futures.all(effects);
+        })
+        .thenAccept(effects ->
+            refuseAny(effects.stream().filter(it -> !it.isEmpty()).collect(joining(", and "))));
+  }
+
+  private CompletableFuture<String> countAtLeaders(OpenSpace open, int revision, Surprise byItsAge) {
+    TupleType bag = byItsAge.type();
+    var request = new Request.CountOld(revision, bag.id(), bag.expiryAge().orElseThrow().toMillis());
+    long millis = client.settings.timeoutMillis();
+    return client
+        .onLoop(() ->
+            open.partitions.onAll(
+                one -> open.partitions.ask(one, request, Reply.OldTuples.class, 0, millis)))
+        .thenApply(counts -> {
+          long old = counts.stream().mapToLong(Reply.OldTuples::count).sum();
+          long total = counts.stream().mapToLong(Reply.OldTuples::total).sum();
+          return old == 0 ? "" : byItsAge.inWords(old + " of the " + total);
+        });
   }
 
   private static Source held(OpenSpace open, int revision, long since) {

@@ -83,6 +83,7 @@ public final class Needs {
               Request.ImportMemos.class,
               Request.ImportRemovals.class,
               Request.ExportHeld.class,
+              Request.CountOld.class,
               Request.ExpectRows.class,
               Request.KeepHold.class,
               Request.Forgo.class,

@@ -66,7 +66,7 @@ final class CallDispatcher {
           outgoing.answer(caller, revisions.forgo(forgo, tracker.heard().first()));
       case Request.JoinRuns join ->
           outgoing.answer(caller, parts.joining.join(join, tracker.heard().first()));
-      case Request.Read _, Request.ExportHeld _, Request.Follow _ ->
+      case Request.Read _, Request.ExportHeld _, Request.CountOld _, Request.Follow _ ->
           throw Refusal.invalid("a snapshot is read at a replica");
     }
   }

@@ -384,6 +384,9 @@ public final class Partition implements Machine {
       } else if (request instanceof Request.ExportHeld export) {
         Reply page = Exports.page(committed.store(), snapshots, surroundings.program(), export);
         caller.answer(Outgoing.REPLIES.encode(page));
+      } else if (request instanceof Request.CountOld count) {
+        Reply old = Exports.countOld(committed.store(), surroundings.program(), count);
+        caller.answer(Outgoing.REPLIES.encode(old));
       } else if (request instanceof Request.Follow follow) {
         subscriptions.call(caller, follow);
       } else {

@@ -106,21 +106,49 @@ public final class Exports {
       Snapshots snapshots,
       Optional<Surroundings.Loaded> program,
       Request.ExportHeld request) {
+    requireHeld(committed, program, request.revision());
+    Snapshot since = snapshots.find(request.since());
+    Store older = since == null ? null : program.map(since::state).orElse(null);
+    return heldPage(committed, older, request);
+  }
+
+  private static void requireHeld(Store committed, Optional<Surroundings.Loaded> program, int at) {
     int revision = Meta.of(committed, 0).phase().revision();
-    boolean isStopped =
-        request.revision() == Request.ExportHeld.WITHOUT_PROGRAM && program.isEmpty();
-    if (revision < request.revision() || Regrouped.isUnderWay(committed)) {
+    boolean isStopped = at == Request.ExportHeld.WITHOUT_PROGRAM && program.isEmpty();
+    if (revision < at || Regrouped.isUnderWay(committed)) {
       throw new Refusal(Reply.Why.NOT_YET, "the partition is still draining for the deploy");
     }
-    if (revision > request.revision() && !isStopped) {
+    if (revision > at && !isStopped) {
       throw Refusal.invalid("the space changed while the deploy checked it; deploy again");
     }
     if (Handovers.any(committed)) {
       throw new Refusal(Reply.Why.NOT_YET, "a taker may yet give tuples back");
     }
-    Snapshot since = snapshots.find(request.since());
-    Store older = since == null ? null : program.map(since::state).orElse(null);
-    return heldPage(committed, older, request);
+  }
+
+  /** Counts by the ages that the pages of a held space would tell. */
+  public static Reply countOld(
+      Store committed, Optional<Surroundings.Loaded> program, Request.CountOld request) {
+    requireHeld(committed, program, request.revision());
+    return new Exports(committed, true, null, List.of(request.type()))
+        .countOld(request.type(), request.ageMillis());
+  }
+
+  private Reply countOld(int type, long ageMillis) {
+    long[] waiting = {0};
+    state.scan(
+        Trees.INBOX,
+        row -> {
+          addWaiting(Edit.CODEC.decode(row.bytes()));
+          waiting[0] += contents.size();
+          contents.clear();
+          return true;
+        });
+    long stored = state.rowCount(Trees.tuples(type));
+    if (ageMillis == 0) return new Reply.OldTuples(stored + waiting[0], stored + waiting[0]);
+    return new Reply.OldTuples(
+        Ages.countArrivedBy(state, type, Regrouping.isPlainBag(state, type), clockMillis - ageMillis),
+        stored + waiting[0]);
   }
 
   static Reply heldPage(Store committed, @Nullable Store older, Request.ExportHeld request) {

@@ -407,6 +407,13 @@ public sealed interface Request {
     public static final int WITHOUT_PROGRAM = -1;
   }
 
+  /**
+   * To the leader, as {@link ExportHeld}: how many of a bag's tuples have reached an age. Gets
+   * {@link Reply.OldTuples}.
+   */
+  @Since(8)
+  record CountOld(int revision, int type, long ageMillis) implements Request {}
+
   /** To the leader. Gets {@link Reply.Stats}. */
   record GetStats() implements Request {}
 

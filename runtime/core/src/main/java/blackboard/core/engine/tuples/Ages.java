@@ -93,6 +93,43 @@ public final class Ages {
         arrivedMillis(state, state.lowestRow(Trees.tuples(bag.id())), savedMillis));
   }
 
+  /** How many of a bag's tuples had surely arrived by an earlier time. */
+  public static long countArrivedBy(Store state, int bag, boolean isPlain, long millis) {
+    long[] count = {0};
+    state.scan(
+        Trees.arrived(bag),
+        row -> {
+          count[0] += Arrival.decode(row.bytes()).millis() <= millis ? 1 : 0;
+          return true;
+        });
+    int tuples = Trees.tuples(bag);
+    long[] firstYoung = {Long.MIN_VALUE};
+    state.scanAt(
+        Trees.META,
+        Trees.META_MARKS,
+        0,
+        0,
+        mark -> {
+          if (MILLIS.decode(mark.bytes()) > millis) return false;
+          firstYoung[0] = mark.row();
+          return true;
+        });
+    if (isPlain
+        && state.rowCount(tuples) > state.rowCount(Trees.arrived(bag))
+        && state.lowestRow(tuples) < firstYoung[0]) {
+      state.scan(
+          tuples,
+          row -> {
+            if (row.row() < firstYoung[0]
+                && !state.contains(Trees.arrived(bag), row.high(), row.low(), row.row())) {
+              count[0]++;
+            }
+            return true;
+          });
+    }
+    return count[0];
+  }
+
   /** Called for each entry. The first of a second marks the one before, so none is made for it. */
   public void noteEntry() {
     long now = context.nowMillis();
