@@ -17,7 +17,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `rerun-release-loses-closure` | The next command [does not continue an unfinished round](traffic-belongs-to-roads.md), so the road's traffic is a leftover. |
 | None: a lagging service with `write` stays ready | `Twins.call` writes an `Outpost`, which that role may not, and the refusal is swallowed. The call needs a record of its own. |
 | `cut-off-service-stays-ready` | `Twins.call` needs the cluster to learn of a twin, and without it a service cannot tell a cut from an outage. A fix needs services that know each other. |
-| `refused-write-fails-other-writes`, `refused-output-completes-other-leases`, `refused-write-stops-kafka-in`, `held-write-fails-other-writes` | Callers who share a request in `Writes.Lane` share its fate. Judge `refuseWrites` where the constructor is judged, halve a refused request, and move turns at a held key to a side lane. Never split after a timeout. `Appender` also skips the `WriteGate`, so a Kafka backlog shuts writers out. |
+| `held-write-fails-other-writes`, `kafka-backlog-shuts-out-writers` | Callers who share a request in `Writes.Lane` share its wait. Move turns at a held key to a side lane. Never split after a timeout. `Appender` skips the `WriteGate`, so a Kafka backlog shuts writers out. |
 | `admitted-write-saved-in-part`, `saved-write-repeat-is-busy`, `write-outlasts-timeout` | `Admission.grant` gives room that `refuses` will not honour. `AsyncSpace.write` passes the gate before it looks its key up, and `Space.whenThereIsRoom` gives each try the whole timeout. |
 | `one-waiting-task-stops-others` | A leader has one round under way for each set of partitions, and `Rounds` calls off only widened ones. So a lone round that queues behind a held key occupies its set for the whole outage. |
 | `sealed-hold-outlasts-lost-partition` | A sealed hold never lapses (`Revisions`), and ends only by entering the next revision, which needs every partition's report (`Switching`). |

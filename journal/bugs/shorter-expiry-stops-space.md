@@ -9,4 +9,6 @@
 **Fix.** Each leader counts its old tuples itself, from their dates and from the marks that date a plain bag's rows. The request is of level 8, so an unfinalized cluster still reads the bag.
 To ask only for the oldest tuple would have left the refusal, with its count, as slow as before.
 
+**Result.** The same script saw 1.6 s without a write, once, on a crowded machine.
+
 **Test.** `ExpiryGuardTest.itDoesNotReadABag...`.

@@ -246,6 +246,16 @@ public final class Schema {
     return count;
   }
 
+  /** Why no client may write these, if a bag's {@code refuseWrites} forbids one. */
+  public Optional<String> whyNoWrite(List<Tuple> tuples) {
+    for (Tuple tuple : tuples) {
+      TupleType type = type(tuple.type());
+      Optional<String> why = type == null ? Optional.empty() : type.whyNoWrite(tuple.bytes());
+      if (why.isPresent()) return why;
+    }
+    return Optional.empty();
+  }
+
   public List<QueryDef> queries() {
     return queries;
   }

@@ -427,8 +427,16 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
         .map(advice -> "the program forbids discarding a failed %s: %s".formatted(name, advice));
   }
 
-  public @Nullable WriteRefusal writeRefusal() {
-    return writeRefusal;
+  public boolean refusesWrites() {
+    return writeRefusal != null;
+  }
+
+  Optional<String> whyNoWrite(byte[] bytes) {
+    WriteRefusal refusal = writeRefusal;
+    // A test that fails lets nothing through.
+    return refusal != null && tryOn(bytes, refusal.test()::test).orElse(true)
+        ? Optional.of(refusal.message())
+        : Optional.empty();
   }
 
   public Optional<String> whyNoLease() {

@@ -39,7 +39,7 @@ class OpenRecordsTest {
         .allMatch(limit::allowsWriteOf);
     assertThat(limit.allowsWriteOf(traffic)).isTrue();
     assertThat(schema.types())
-        .filteredOn(type -> type.writeRefusal() != null)
+        .filteredOn(TupleType::refusesWrites)
         .extracting(TupleType::name)
         .isEqualTo(isDirect ? List.of() : List.of("Change"));
     assertThat(

@@ -10,7 +10,10 @@ import blackboard.client.transport.ReplyRoom;
 import blackboard.client.typing.Decoding;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.Types;
+import blackboard.client.typing.WriteBatch;
+import blackboard.program.TupleType;
 import blackboard.wire.access.Need;
+import blackboard.wire.codec.Output;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -182,6 +185,27 @@ public record Typing(OpenSpace open, ProgramCopy program) {
     if (refusalOfWrite(types, tuples).isEmpty()) return completedFuture(true);
     List<Record> copies = Types.copies(tuples);
     return forbidIfDeployedDoes(types, deployed -> refusalOfWrite(deployed, copies));
+  }
+
+  /** The same for tuples that {@code refuseWrites} forbids to every role. */
+  public CompletableFuture<Boolean> requireNoneForbidden(WriteBatch batch) {
+    if (batch.whyForbidden(batch.types.schema).isEmpty()) return completedFuture(true);
+    return forbidIfDeployedDoes(batch.types, deployed -> batch.whyForbidden(deployed.schema));
+  }
+
+  /**
+   * Throws if a program forbids this one tuple to this client, although others of its type may be
+   * written.
+   */
+  public void requireAllowed(Types types, Record tuple) {
+    TupleType type = types.schema.type(tuple.getClass().getSimpleName());
+    if (type == null) return;
+    if (types.schema.writersLimit().filter(it -> it.opens(type)).isPresent()) {
+      refusalOfWrite(types, List.of(tuple)).ifPresent(Typing::forbid);
+    }
+    if (type.refusesWrites()) {
+      types.schema.whyNoWrite(List.of(types.encode(tuple, new Output()))).ifPresent(Typing::forbid);
+    }
   }
 
   private CompletableFuture<Boolean> forbidIfDeployedDoes(

@@ -9,16 +9,16 @@ import blackboard.client.backup.Export;
 import blackboard.client.context.ClientContext;
 import blackboard.client.context.OpenSpace;
 import blackboard.client.transport.Futures;
+import blackboard.program.TupleType;
+import blackboard.wire.FormatChange;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.Content;
-import java.util.List;
-import java.util.ArrayList;
-import blackboard.wire.FormatChange;
-import blackboard.program.TupleType;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -93,9 +93,11 @@ final class ExpiryCheck {
             refuseAny(effects.stream().filter(it -> !it.isEmpty()).collect(joining(", and "))));
   }
 
-  private CompletableFuture<String> countAtLeaders(OpenSpace open, int revision, Surprise byItsAge) {
+  private CompletableFuture<String> countAtLeaders(
+      OpenSpace open, int revision, Surprise byItsAge) {
     TupleType bag = byItsAge.type();
-    var request = new Request.CountOld(revision, bag.id(), bag.expiryAge().orElseThrow().toMillis());
+    var request =
+        new Request.CountOld(revision, bag.id(), bag.expiryAge().orElseThrow().toMillis());
     long millis = client.settings.timeoutMillis();
     return client
         .onLoop(() ->

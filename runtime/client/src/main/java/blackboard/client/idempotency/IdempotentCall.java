@@ -210,7 +210,9 @@ public record IdempotentCall(CallContext space, String key, long begunMillis, in
   public <F, T> CompletableFuture<T> repeatIfRefused(
       Throwable failure, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
     return Futures.cause(failure) instanceof Refused refused
-            && (refused.reason() == Reason.INVALID || refused.reason() == Reason.NOT_FOUND)
+            && (refused.reason() == Reason.INVALID
+                || refused.reason() == Reason.NOT_FOUND
+                || refused.reason() == Reason.FORBIDDEN)
             && space.types().spec.revision() > 1
         ? repeat(refused, forms, Notes.none(), make)
         : failedFuture(failure);

@@ -111,7 +111,12 @@ public final class Settling {
     boolean toEarlierTier =
         table.tierOf(types.partitionOf(output)) < table.tierOf(from)
             && !types.schema.leavesTiersOut();
-    Optional<String> why = types.bind(output.type()).type().whyNoOutput(toEarlierTier);
+    Optional<String> why =
+        types
+            .bind(output.type())
+            .type()
+            .whyNoOutput(toEarlierTier)
+            .or(() -> types.schema.whyNoWrite(List.of(output)));
     if (why.isPresent()) {
       throw new Refused(
           Reason.INVALID, "nothing was completed, because of '%s': %s".formatted(lease, why.get()));

@@ -1,6 +1,7 @@
 package blackboard.client.typing;
 
 import blackboard.client.Saved;
+import blackboard.program.Schema;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
@@ -155,6 +157,17 @@ public final class WriteBatch {
     return pieceOfTuple.stream()
         .map(piece -> rest.computeIfAbsent(piece, _ -> piece.tuples.iterator()).next())
         .toList();
+  }
+
+  /** Why a program lets no client make this write, if so. */
+  public Optional<String> whyForbidden(Schema program) {
+    for (List<Piece> ofPartition : pieces.values()) {
+      for (Piece piece : ofPartition) {
+        Optional<String> why = program.whyNoWrite(piece.tuples);
+        if (why.isPresent()) return why;
+      }
+    }
+    return Optional.empty();
   }
 
   public boolean anyTuple(Predicate<Tuple> test) {

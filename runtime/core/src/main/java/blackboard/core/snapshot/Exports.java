@@ -147,7 +147,8 @@ public final class Exports {
     long stored = state.rowCount(Trees.tuples(type));
     if (ageMillis == 0) return new Reply.OldTuples(stored + waiting[0], stored + waiting[0]);
     return new Reply.OldTuples(
-        Ages.countArrivedBy(state, type, Regrouping.isPlainBag(state, type), clockMillis - ageMillis),
+        Ages.countArrivedBy(
+            state, type, Regrouping.isPlainBag(state, type), clockMillis - ageMillis),
         stored + waiting[0]);
   }
 

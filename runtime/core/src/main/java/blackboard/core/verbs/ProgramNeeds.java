@@ -3,11 +3,9 @@ package blackboard.core.verbs;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.program.WriteRefusal;
 import blackboard.program.WritersLimit;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -30,30 +28,13 @@ final class ProgramNeeds {
   /** Why no client may make this change, if so. */
   static Optional<String> refusal(Request.Change change, Schema schema) {
     return switch (change) {
-      case Request.Write it -> refusal(it.tuples(), schema);
-      case Request.Append it -> refusal(it.tuples(), schema);
+      case Request.Write it -> schema.whyNoWrite(it.tuples());
+      case Request.Append it -> schema.whyNoWrite(it.tuples());
       case Request.Complete it ->
-          refusal(
-              it.completions().stream().flatMap(each -> each.outputs().stream()).toList(), schema);
+          schema.whyNoWrite(
+              it.completions().stream().flatMap(each -> each.outputs().stream()).toList());
       default -> Optional.empty();
     };
-  }
-
-  private static Optional<String> refusal(List<Tuple> tuples, Schema schema) {
-    for (Tuple tuple : tuples) {
-      TupleType type = schema.type(tuple.type());
-      WriteRefusal refusal = type == null ? null : type.writeRefusal();
-      if (type != null && refusal != null && refuses(refusal, type, tuple)) {
-        return Optional.of(refusal.message());
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** A test that fails lets nothing through. */
-  private static boolean refuses(WriteRefusal refusal, TupleType type, Tuple tuple) {
-    return UserCode.orElse(
-        () -> refusal.test().test(type.codec().decode(tuple.bytes())), _ -> true);
   }
 
   private static boolean allows(WritersLimit limit, Request.Change change, Schema schema) {
