@@ -310,6 +310,32 @@ class MirrorRecoveryTest {
     scene.assertExactWithoutAMiss(scene.mirror.latest());
   }
 
+  /** No replica is left, so only the pushes that wait for it can bring it there. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 50, 130})
+  void aQuietSpellDoesNotCountAsTimeAway(int quietSeconds) {
+    var scene = new Scene(1, 1, OWN_SHELVES, 0);
+    scene.isWriting = false;
+    scene.script.runFor(SECONDS + quietSeconds * SECONDS);
+    scene.reader.process.pause();
+    long last = -1;
+    for (int run = 0; run < 24; run++) {
+      scene.model[run][1] = run;
+      scene.script.await(scene.script.space.write(new Put(run, 1, run)));
+      last = scene.script.await(scene.script.space.freshVersion()).version();
+    }
+    scene.script.runFor(500 * MILLIS);
+    scene.script.cluster.nodes().forEach(SimNode::kill);
+    scene.reader.process.resume();
+    for (int i = 0; i < 10; i++) {
+      scene.mirror.hearOf(last);
+      scene.script.runFor(SECONDS);
+    }
+
+    assertThat(scene.mirror.latest().version()).isEqualTo(last);
+    scene.assertExactWithoutAMiss(scene.mirror.latest());
+  }
+
   @Test
   void viewsAreGivenAlthoughTheMirrorsExecutorRejects() {
     var script = new Script(1, 1, new Shelving());

@@ -30,8 +30,12 @@ final class Pins {
     int pinCount;
     int renewedCount;
 
-    Kept(Snapshot snapshot) {
+    /** When a later version first closed, or when it was first pinned if that was later. */
+    long outdatedNanos;
+
+    Kept(Snapshot snapshot, long nowNanos) {
       this.snapshot = snapshot;
+      outdatedNanos = nowNanos;
     }
   }
 
@@ -60,6 +64,20 @@ final class Pins {
 
   @Nullable Pin of(long holder) {
     return byHolder.get(holder);
+  }
+
+  /** Notes that a version has just ceased to be the newest. */
+  void outdate(long version, long nowNanos) {
+    Kept kept = byVersion.get(version);
+    if (kept != null) {
+      kept.outdatedNanos = nowNanos;
+    }
+  }
+
+  /** For how long a pin has stayed where it is, while it had a later version to move to. */
+  long idleNanos(Pin pin, long nowNanos) {
+    Kept kept = Objects.requireNonNull(byVersion.get(pin.version));
+    return Math.min(nowNanos - pin.firstNanos, nowNanos - kept.outdatedNanos);
   }
 
   /** What its pins hold a snapshot for, if it has any. */
@@ -100,7 +118,7 @@ final class Pins {
     boolean isLong = millis >= Timings.READER_PAUSE_MILLIS && !isAnchor;
     var pin = new Pin(snapshot.version, firstNanos, endNanos, renewed, isLong);
     byHolder.put(holder, pin);
-    byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot));
+    byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot, nowNanos));
     count(pin, 1);
     if (old != null) {
       count(old, -1);

@@ -118,6 +118,7 @@ public final class Snapshots {
 
   private void reach(long closed) {
     if (closed > newestClosed) {
+      pins.outdate(newestClosed, nanos.getAsLong());
       newestClosed = closed;
       expected.headSet(closed, true).clear();
       early.reach(closed);
@@ -174,12 +175,12 @@ public final class Snapshots {
     return pins.of(holder) != null;
   }
 
-  /** Whether a holder has long left its pin before a version. */
+  /** Whether a holder has long left its pin before a version. Time without a later one is free. */
   synchronized boolean hasStayedBefore(long holder, long version, long millis) {
     Pins.Pin pin = pins.of(holder);
     return pin != null
         && pin.version() < version
-        && nanos.getAsLong() - pin.firstNanos() > millis * 1_000_000;
+        && pins.idleNanos(pin, nanos.getAsLong()) > millis * 1_000_000;
   }
 
   /** The versions that should outlast a restart, in their order. */
