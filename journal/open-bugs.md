@@ -37,7 +37,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 |---|---|
 | `added-edges-outgrow-small-node` | It gave no verdict in three runs on a crowded machine, nor in one on 0.7.0, since the node refused the edges as full. |
 | `drain-loses-partition-zero` | [Its file](bugs/drain-loses-partition-zero.md) has the designs. |
-| `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md), and no replica is left to catch up from. No design is small. A pause of 3 s is enough after a quiet spell, since `Snapshots.hasStayedBefore` counts an anchor's 5 s from when it was placed, and not from the next version. |
+| `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md), and no replica is left to catch up from. No design is small. |
 | `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |
 | `page-expires-after-checkpoint` | [A replica cannot replay a version from before its checkpoint](bugs/page-expires-in-restart.md). A fix was undone, since it filled disks. |
 | `old-copies-on-majority` | [They can equal what a power cut leaves](telling-an-old-copy.md#what-cannot-be-told). |

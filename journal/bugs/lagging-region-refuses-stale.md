@@ -13,6 +13,9 @@ half a second later. The late one can catch up only from the cluster.
 **The fix.** The late service lacked only the announcement of the run that the others had. They now tell it (`Mirror.hearOf`), and it goes there by the pushes that wait in its sockets, and from its [anchor](../catching-up.md) at any replica that is left.
 It counts the parked tasks from those too. The first try still hung, since a mirror fetched again a packed row that had been pushed whole. The case above, which has one node, then passed once. It failed on a busier machine, probably since its pause then outlasted the 5 s for which leaders go on pushing. The tests are `MirrorRecoveryTest.inAnOutageItCatchesUpWithAnotherMirrorFromTheReplicaThatIsLeft` and `KeyRowsTest.aRowThatTakesNoPatchesNeedsNoFetchIfItIsPushedWhole`.
 
+**After a quiet spell** a pause of 3 s was enough, since a leader counted the anchor's 5 s from when it was placed, though it had had no later version to move to.
+They now count from when the next version closed. The test is `MirrorRecoveryTest.aQuietSpellDoesNotCountAsTimeAway`.
+
 **Still open.** If no running replica has the run, and the service was away for over 5 s or must fetch a changed row, it cannot catch up. `tools/known-issues/lagging-region-refuses-stale.py` shows that.
 
 **Designs for that, none built.**

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# After 8 s without a run, one regional service is paused for about 3 s, and every node then stops.
-# Its stale=ok lookups must go on. CONTROL=1 has the same pause, with steady runs before it.
+# After 8 s without a run, one regional service is paused for over 7 s of runs, and every node then
+# stops. Its stale=ok lookups must go on. With CONTROL=1 the pause lasts about 3 s.
 
 import subprocess
 import time
@@ -56,11 +56,11 @@ def test(folder):
             c.must("POST", "/v1/origins", f"o,{ends[2]},{n + 1}\n", node=2)
             time.sleep(0.03)
 
-        for n in range(16):
-            if CONTROL:
-                run(100 + n)
-            time.sleep(0.5)
+        time.sleep(8)
         c.signal(1, "SIGSTOP")
+        if not CONTROL:
+            run(100)
+            time.sleep(6)
         for n in range(24):
             run(n)
         time.sleep(0.7)

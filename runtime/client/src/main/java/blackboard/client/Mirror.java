@@ -463,6 +463,11 @@ public final class Mirror implements AutoCloseable {
     return hasEvicted && sizeBytes() - guestBytes() > maxBytes / 4 * 3;
   }
 
+  /** Patches that wait to be applied must not push rows out. */
+  boolean hasRoomForPatches() {
+    return sizeBytes() < maxBytes / 16 * 15;
+  }
+
   private long guestBytes() {
     long bytes = 0;
     for (MirrorTable table : tables) bytes += table.guests.bytes();
@@ -537,7 +542,11 @@ public final class Mirror implements AutoCloseable {
   }
 
   private boolean isBehind() {
-    return Objects.requireNonNull(latest).version() < announced.version();
+    return knowsOfLaterThan(Objects.requireNonNull(latest).version());
+  }
+
+  boolean knowsOfLaterThan(long version) {
+    return version < announced.version();
   }
 
   private void step() {

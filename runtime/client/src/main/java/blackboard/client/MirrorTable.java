@@ -51,7 +51,7 @@ final class MirrorTable {
 
   private static final int KEYS_PER_FETCH = 1024;
 
-  /** The name of a key takes about 40 bytes, so a table's late changes take 1% of the bound. */
+  /** The name of a key takes 16 bytes, so a table's late changes take 0.4% of the bound. */
   private static final int BYTES_PER_LATE_KEY = 4096;
 
   private static final int LEAST_LATE_KEYS = 8192;
@@ -172,7 +172,19 @@ final class MirrorTable {
     return keyCounts.get(partition) > 0;
   }
 
+  /** Rows that cannot be made are a miss, whose fetch says why. */
   @Nullable KeyRows<Object> cached(Key key, Epoch epoch) {
+    KeyRows<Object> rows = held(key, epoch);
+    if (rows == null || !rows.make(binding.codec())) return null;
+    if (!rows.wasRead) rows.wasRead = true;
+    return rows;
+  }
+
+  boolean holds(Key key, Epoch epoch) {
+    return held(key, epoch) != null;
+  }
+
+  private @Nullable KeyRows<Object> held(Key key, Epoch epoch) {
     KeyRows<Object> rows = cache.get(key);
     if (rows == null) return replaced(key, epoch);
     int now = mirror.second;
@@ -229,15 +241,24 @@ final class MirrorTable {
         });
   }
 
-  /** Makes, ahead of need, the rows that a path from a version leads to for the cached keys. */
+  /**
+   * Makes, ahead of need, the rows that a path from a version leads to for the cached keys. Those
+   * that may never be read are left to their first reader.
+   */
   void prepare(long since, List<Stride> path) {
     List<Stride.Part> parts = parts(path);
+    boolean hasRoom = mirror.hasRoomForPatches();
+    boolean isPassing = mirror.knowsOfLaterThan(path.getLast().version);
     for (int i = 0; i < parts.size(); i++) {
       if (path.get(i).prepared) continue;
-      for (Key key : parts.get(i).names.keys) {
+      Stride.Names names = parts.get(i).names;
+      for (int k = 0; k < names.count(); k++) {
+        Key key = names.key(k);
         KeyRows<Object> rows = cache.get(key);
         if (rows != null && isWarm(rows)) {
-          var _ = Patching.along(parts, key, rows.covers(since) ? rows : null, binding.codec());
+          KeyRows<Object> first = rows.covers(since) ? rows : null;
+          boolean mayWait = hasRoom && (isPassing || !rows.wasRead);
+          var _ = Patching.along(parts, key, first, binding.codec(), mayWait);
         }
       }
     }
@@ -277,7 +298,7 @@ final class MirrorTable {
             evict(key);
             continue;
           }
-          KeyRows<Object> made = Patching.along(path, key, current, binding.codec());
+          KeyRows<Object> made = Patching.along(path, key, current, binding.codec(), false);
           if (made != null) {
             put(made, rows);
           } else if (!mirror.refetches(recordClass, key)) {
@@ -335,8 +356,8 @@ final class MirrorTable {
         unknown.set(changed.size(), holdsKeysOf(changed.size()));
       } else {
         for (Stride.Part part : path) {
-          for (Key key : part.names.keys) {
-            KeyRows<Object> cached = cache.get(key);
+          for (int k = 0; k < part.names.count(); k++) {
+            KeyRows<Object> cached = cache.get(part.names.key(k));
             if (cached != null) rows.add(cached);
           }
         }

@@ -208,7 +208,7 @@ public final class MirrorView {
     List<Key> missing = null;
     for (long each : keys) {
       Key key = cache.key(each);
-      if (cache.cached(key, epochs[index]) == null && canExist(cache, key)) {
+      if (!cache.holds(key, epochs[index]) && canExist(cache, key)) {
         if (missing == null) missing = new ArrayList<>();
         missing.add(key);
       }

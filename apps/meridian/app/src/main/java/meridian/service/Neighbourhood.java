@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import meridian.index.region.Errand;
@@ -65,6 +64,8 @@ final class Neighbourhood implements Territory.Neighbours {
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
   private boolean closed;
   private final Trailing twins = new Trailing();
+  private final Reminders lateVerdicts;
+  private final Reminders overdueVerdicts;
 
   /** {@code announce} is told each run that is held here, on the network's thread. */
   Neighbourhood(Region region, Network network, Space space, Mirror mirror, LongConsumer announce) {
@@ -72,6 +73,8 @@ final class Neighbourhood implements Territory.Neighbours {
     this.network = network;
     this.space = space;
     this.mirror = mirror;
+    lateVerdicts = new Reminders(network, VERDICTS_PATIENCE);
+    overdueVerdicts = new Reminders(network, SLOWEST_VERDICTS.minus(VERDICTS_PATIENCE));
     territory = new Territory(region.index(), region.count(), this);
     // Pages of ids that the directory has no room for must not push the region's cells out.
     mirror.holdInPassing((table, key) -> table == IdPage.class || territory.isForeign(table, key));
@@ -252,23 +255,15 @@ final class Neighbourhood implements Territory.Neighbours {
             askAsWell(spare, run, errand, found);
           }
           if (!errand.isLong()) {
-            unlessDone(
+            overdueVerdicts.unlessDone(
                 found,
-                SLOWEST_VERDICTS.minus(VERDICTS_PATIENCE),
                 () -> {
                   if (areOthersQuick(peer.outpost.region())) found.complete(Optional.empty());
                 });
           }
         };
-    unlessDone(found, VERDICTS_PATIENCE, askTwin);
+    lateVerdicts.unlessDone(found, askTwin);
     return found;
-  }
-
-  private void unlessDone(CompletableFuture<?> answer, Duration patience, Runnable job) {
-    CompletableFuture.delayedExecutor(patience.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(() -> {
-          if (!answer.isDone()) network.execute(job);
-        });
   }
 
   /** If most are slow then so is this service, and to do their work would slow it further. */

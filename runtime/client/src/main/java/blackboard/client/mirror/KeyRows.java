@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tuples at one key, over a span of versions. They are held only as records. A patch applies to
  * bytes, so the record is encoded again for it, if possible without its arrays of ints and longs.
+ *
+ * <p>Those whose {@link WaitingPatches patches wait} must be {@link #make made} before they are
+ * read.
  */
 public final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
@@ -60,23 +63,32 @@ public final class KeyRows<R> implements View<R> {
    */
   public int usedSecond;
 
+  /** Whether anybody has read them, and so is likely to read those that replace them. */
+  public boolean wasRead;
+
   /** Roughly the heap that they take. */
   public final long weightBytes;
+
+  /** The same, without any patches that have waited. */
+  final long madeBytes;
+
+  /** While this is set, the rows and their bytes are missing. */
+  volatile @Nullable WaitingPatches waiting;
 
   private final long keyHigh;
   private final long keyLow;
 
   /** Most tables have only this row, and reading it here saves two misses in the CPU's cache. */
-  private final @Nullable R rowZero;
+  private @Nullable R rowZero;
 
-  private final long[] rows;
-  private final Object[] tuples;
+  private long[] rows;
+  private Object[] tuples;
 
   /**
    * The bytes of rows that their records do not give back, as when another revision wrote them.
    * They are kept only once the key has changed, since most keys never do.
    */
-  private final Map<Long, byte[]> oddBytes;
+  private Map<Long, byte[]> oddBytes;
 
   private final boolean takesPatches;
 
@@ -102,6 +114,31 @@ public final class KeyRows<R> implements View<R> {
       List<Reply.Row> fetched,
       @Nullable KeyRows<R> before,
       long enoughBytes) {
+    this(key, codec, version, before, Revision.of(List.of(fetched)), enoughBytes);
+  }
+
+  /** Stands for rows that patches will make, which therefore weigh what the earlier ones do. */
+  KeyRows(long version, WaitingPatches patches) {
+    KeyRows<Object> before = patches.base;
+    keyHigh = before.keyHigh;
+    keyLow = before.keyLow;
+    fromVersion = version;
+    madeBytes = before.madeBytes;
+    weightBytes = madeBytes + patches.weightBytes();
+    rows = ONLY_ROW_ZERO;
+    tuples = IN_ROW_ZERO;
+    oddBytes = Map.of();
+    takesPatches = true;
+    waiting = patches;
+  }
+
+  KeyRows(
+      Key key,
+      Codec<Object> codec,
+      long version,
+      @Nullable KeyRows<R> before,
+      List<Revision> fetched,
+      long enoughBytes) {
     this.keyHigh = key.high();
     this.keyLow = key.low();
     this.fromVersion = version;
@@ -112,7 +149,7 @@ public final class KeyRows<R> implements View<R> {
     long weight = OVERHEAD_BYTES;
     int i = 0;
     for (; i < rows.length && (i == 0 || weight < enoughBytes); i++) {
-      Reply.Row row = fetched.get(i);
+      Revision row = fetched.get(i);
       rows[i] = row.row();
       SplitValue split = before == null ? null : before.patchedApart(row, codec);
       Object tuple = split == null ? null : split.decode();
@@ -121,17 +158,20 @@ public final class KeyRows<R> implements View<R> {
         weight += split.length() + split.objectBytes() + ROW_OVERHEAD_BYTES;
         continue;
       }
-      byte[] bytes = row.bytes();
-      int length = bytes.length;
-      if (row.patch()) {
+      byte[] bytes = row.whole();
+      int length;
+      if (bytes == null) {
         Output patched = Objects.requireNonNull(before).bytesOf(row.row(), codec);
         bytes = patched.array();
         length = patched.size();
-        Patch.applyInPlace(bytes, length, row.bytes());
+      } else {
+        length = bytes.length;
+        if (!row.patches().isEmpty()) bytes = bytes.clone();
       }
+      for (byte[] patch : row.patches()) Patch.applyInPlace(bytes, length, patch);
       var in = new Input(bytes, 0, length);
       tuples[i] = codec.readAll(in);
-      if (row.patch() && Patch.isEmpty(row.bytes())) {
+      if (row.changesNothing()) {
         tuples[i] = Objects.requireNonNull(Objects.requireNonNull(before).search(row.row()));
       }
       // Packing is slow, and the rows that are worth it seldom change.
@@ -152,18 +192,39 @@ public final class KeyRows<R> implements View<R> {
     this.takesPatches = before != null || allExact;
     this.oddBytes = odd.isEmpty() ? Map.of() : odd;
     this.weightBytes = weight;
+    this.madeBytes = weight;
     this.rowZero = zero < 0 ? null : cast(tuples[zero]);
   }
 
+  /** Applies any patches that have waited. False if a record refuses the outcome. */
+  public boolean make(Codec<Object> codec) {
+    return waiting == null || makeOnce(codec);
+  }
+
+  private synchronized boolean makeOnce(Codec<Object> codec) {
+    WaitingPatches patches = waiting;
+    if (patches == null) return true;
+    KeyRows<Object> made = Patching.tryToMake(patches, List.of(), fromVersion, codec);
+    if (made == null) return false;
+    rows = made.rows;
+    tuples = made.tuples;
+    oddBytes = made.oddBytes;
+    rowZero = made.rowZero == null ? null : cast(made.rowZero);
+    waiting = null;
+    return true;
+  }
+
   /** Patches a large row without encoding its arrays. It returns null for any other change. */
-  private @Nullable SplitValue patchedApart(Reply.Row change, Codec<Object> codec) {
-    if (!change.patch() || weightBytes < LEAST_SPLIT_BYTES || oddBytes.containsKey(change.row())) {
+  private @Nullable SplitValue patchedApart(Revision change, Codec<Object> codec) {
+    if (change.whole() != null
+        || madeBytes < LEAST_SPLIT_BYTES
+        || oddBytes.containsKey(change.row())) {
       return null;
     }
     Object tuple = Objects.requireNonNull(search(change.row()));
     if (!SplitValue.suits(tuple.getClass())) return null;
     var split = new SplitValue(codec, tuple);
-    Patch.applyInPlace(split, change.bytes());
+    for (byte[] patch : change.patches()) Patch.applyInPlace(split, patch);
     return split;
   }
 
@@ -175,11 +236,6 @@ public final class KeyRows<R> implements View<R> {
     else out.raw(odd);
     dropIfLarge(FOR_PATCHING, out);
     return out;
-  }
-
-  /** A row as it is stored. */
-  byte[] copyOf(long row, Codec<Object> codec) {
-    return bytesOf(row, codec).toArray();
   }
 
   private static boolean encodesAs(

@@ -32,15 +32,15 @@ public final class LateChanges {
       // A stride over several versions hides a change that was undone within it.
       if (part.version != newest + 1 || part.names.isUnknown()) {
         forgetUpTo(part.version);
-      } else if (part.names.keys.length > 0) {
+      } else if (part.names.count() > 0) {
         changes.add(new Change(part.version, part.names));
-        keyCount += part.names.keys.length;
+        keyCount += part.names.count();
       }
       newest = part.version;
     }
     while (changes.size() > MOST_VERSIONS || keyCount > mostKeys) {
       Change first = changes.removeFirst();
-      keyCount -= first.names().keys.length;
+      keyCount -= first.names().count();
       oldest = first.version();
     }
   }

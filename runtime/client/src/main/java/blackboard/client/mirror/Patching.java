@@ -2,20 +2,16 @@ package blackboard.client.mirror;
 
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
-import blackboard.wire.space.Patch;
 import blackboard.wire.space.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A key's rows, and the changes to them that a path has brought and that are not made yet. However
- * many those are, the rows are decoded once. Any thread may do that, and as often as it likes.
+ * many those are, the rows are copied once. Any thread may do that, and as often as it likes.
  */
 public final class Patching {
   private final KeyRows<Object> base;
@@ -41,7 +37,8 @@ public final class Patching {
     KeyRows<Object> base = first;
     var unmade = new ArrayDeque<List<Reply.Row>>(2);
     Stride.Part last = null;
-    for (Stride.Part part : path.reversed()) {
+    for (int i = path.size() - 1; i >= 0; i--) {
+      Stride.Part part = path.get(i);
       if (part.names.isUnknown()) return null;
       int index = part.names.indexOf(key);
       if (index < 0) continue;
@@ -63,21 +60,29 @@ public final class Patching {
     return fits ? new Patching(base, unmade, last) : null;
   }
 
-  /** The rows after some parts of strides, or null if they must be fetched. */
+  /**
+   * The rows after some parts of strides, or null if they must be fetched.
+   *
+   * @param mayWait whether they may be left for their first reader to {@link KeyRows#make make}
+   */
   public static @Nullable KeyRows<Object> along(
-      List<Stride.Part> path, Key key, @Nullable KeyRows<Object> first, Codec<Object> codec) {
+      List<Stride.Part> path,
+      Key key,
+      @Nullable KeyRows<Object> first,
+      Codec<Object> codec,
+      boolean mayWait) {
     Patching patching = of(path, key, first);
     if (patching == null) return null;
     Stride.Part last = patching.last;
     if (last == null) return patching.base;
-    try {
-      KeyRows<Object> rows = patching.make(last.version, patching.unmade, codec);
-      last.keep(last.names.indexOf(key), rows);
-      return rows;
-    } catch (RuntimeException | AssertionError | StackOverflowError _) {
-      // A row that its record refuses fails whoever reads it, and must not stop the mirror.
-      return null;
-    }
+    WaitingPatches earlier = WaitingPatches.of(patching.base);
+    WaitingPatches all = mayWait ? earlier.with(patching.unmade) : null;
+    KeyRows<Object> rows =
+        all != null
+            ? new KeyRows<>(last.version, all)
+            : tryToMake(earlier, patching.unmade, last.version, codec);
+    if (rows != null) last.keep(last.names.indexOf(key), rows);
+    return rows;
   }
 
   public boolean takesPatches() {
@@ -86,38 +91,32 @@ public final class Patching {
 
   /** The rows after one more change, which was fetched. */
   public KeyRows<Object> followedBy(long version, List<Reply.Row> fetched, Codec<Object> codec) {
-    var changes = new ArrayList<List<Reply.Row>>();
-    if (fetched.stream().anyMatch(Reply.Row::patch)) changes.addAll(unmade);
+    var changes = new ArrayList<>(unmade);
     changes.add(fetched);
-    return make(version, changes, codec);
+    return make(WaitingPatches.of(base), changes, version, codec);
   }
 
-  private KeyRows<Object> make(
-      long version, Collection<List<Reply.Row>> changes, Codec<Object> codec) {
-    List<Reply.Row> all = null;
-    for (List<Reply.Row> change : changes) all = all == null ? change : joined(all, change, codec);
-    return new KeyRows<>(base.key(), codec, version, Objects.requireNonNull(all), base);
-  }
-
-  /** Two changes as one. Patches cannot be added up, so a row that both patch comes out whole. */
-  private List<Reply.Row> joined(
-      List<Reply.Row> first, List<Reply.Row> second, Codec<Object> codec) {
-    Map<Long, Reply.Row> earlier = new HashMap<>();
-    first.forEach(row -> earlier.put(row.row(), row));
-    List<Reply.Row> both = new ArrayList<>();
-    for (Reply.Row row : second) {
-      Reply.Row before = row.patch() ? Objects.requireNonNull(earlier.get(row.row())) : null;
-      if (before == null) {
-        both.add(row);
-      } else if (Patch.isEmpty(row.bytes())) {
-        both.add(before);
-      } else {
-        byte[] bytes = before.patch() ? base.copyOf(row.row(), codec) : before.bytes().clone();
-        if (before.patch()) Patch.applyInPlace(bytes, before.bytes());
-        Patch.applyInPlace(bytes, row.bytes());
-        both.add(new Reply.Row(row.row(), false, bytes));
-      }
+  /** A row that its record refuses fails whoever then fetches it, and must not stop the mirror. */
+  static @Nullable KeyRows<Object> tryToMake(
+      WaitingPatches earlier,
+      Collection<List<Reply.Row>> later,
+      long version,
+      Codec<Object> codec) {
+    try {
+      return make(earlier, later, version, codec);
+    } catch (RuntimeException | AssertionError | StackOverflowError _) {
+      return null;
     }
-    return both;
+  }
+
+  private static KeyRows<Object> make(
+      WaitingPatches earlier,
+      Collection<List<Reply.Row>> later,
+      long version,
+      Codec<Object> codec) {
+    List<List<Reply.Row>> changes = earlier.changes();
+    changes.addAll(later);
+    KeyRows<Object> base = earlier.base;
+    return new KeyRows<>(base.key(), codec, version, base, Revision.of(changes), Long.MAX_VALUE);
   }
 }

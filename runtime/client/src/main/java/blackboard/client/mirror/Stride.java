@@ -4,8 +4,6 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,22 +16,44 @@ public final class Stride {
   /** In place of a count of parked tasks, which only pushes and announcements have. */
   public static final long UNCOUNTED = -1;
 
-  private static final Comparator<Key> KEY_ORDER =
-      Comparator.comparingLong(Key::high).thenComparingLong(Key::low);
-
   /** The keys of one table that changed, in order. It is all that an old view keeps of a stride. */
   public static final class Names {
     /** Stands for any key, when the earlier version was no longer there to compare with. */
-    static final Names UNKNOWN = new Names(new Key[0]);
+    static final Names UNKNOWN = new Names(List.of());
 
-    public final Key[] keys;
+    /** Each key's two halves. As objects they would be most of what a young collection visits. */
+    private final long[] halves;
 
-    private Names(Key[] keys) {
-      this.keys = keys;
+    private Names(List<Key> keys) {
+      halves = new long[2 * keys.size()];
+      int at = 0;
+      for (Key key : keys) {
+        halves[at++] = key.high();
+        halves[at++] = key.low();
+      }
     }
 
+    public int count() {
+      return halves.length / 2;
+    }
+
+    public Key key(int index) {
+      return new Key(halves[2 * index], halves[2 * index + 1]);
+    }
+
+    /** Negative if it is not among them. */
     int indexOf(Key key) {
-      return Arrays.binarySearch(keys, key, KEY_ORDER);
+      int first = 0;
+      int end = count();
+      while (first < end) {
+        int middle = (first + end) >>> 1;
+        int order = Long.compare(halves[2 * middle], key.high());
+        if (order == 0) order = Long.compare(halves[2 * middle + 1], key.low());
+        if (order == 0) return middle;
+        if (order < 0) first = middle + 1;
+        else end = middle;
+      }
+      return -1;
     }
 
     public boolean isUnknown() {
@@ -78,13 +98,13 @@ public final class Stride {
     }
 
     private static Part of(long version, List<Push.Change> changes) {
-      var keys = new Key[changes.size()];
-      Arrays.setAll(keys, i -> changes.get(i).key());
+      List<Key> keys = new ArrayList<>(changes.size());
+      for (Push.Change change : changes) keys.add(change.key());
       return new Part(version, new Names(keys), changes);
     }
 
     private static Part ofGap(long start, long version, Difference difference) {
-      var differing = new Names(difference.keys.toArray(Key[]::new));
+      var differing = new Names(difference.keys);
       Names names = difference.since == start ? differing : Names.UNKNOWN;
       return new Part(version, names, List.of(), difference.since, differing);
     }

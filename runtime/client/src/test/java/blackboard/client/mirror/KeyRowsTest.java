@@ -156,8 +156,9 @@ class KeyRowsTest {
     byte[] low = Codec.of(Uncapped.class).encode(new Uncapped(3, new byte[1000]));
     var held = new KeyRows<>(KEY, codec, 0, List.of(new Reply.Row(0, false, high)), null);
 
-    assertThat(Patching.along(pushOf(true, Patch.between(high, low)), KEY, held, codec)).isNull();
-    assertThat(Patching.along(pushOf(false, low), KEY, held, codec))
+    assertThat(Patching.along(pushOf(true, Patch.between(high, low)), KEY, held, codec, true))
+        .isNull();
+    assertThat(Patching.along(pushOf(false, low), KEY, held, codec, true))
         .singleElement()
         .extracting("level")
         .isEqualTo(3);
