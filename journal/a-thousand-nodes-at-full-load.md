@@ -188,3 +188,25 @@ Spinning cores [lost 2% of their time](where-the-time-goes.md#what-the-hosts-all
 3. Which hops of the chain wait for it in today's build?
 
 One machine has no such hosts. Sixteen machines of 20 nodes have the same 256 partitions and the same chain as fifty, for a third of the cost.
+
+## The sixth attempt, on 320 nodes
+
+f9dd753e, before this release's work on speed, with two services and two drivers (AMD family 26). No answer was checked, and no request failed. It cost 65 core-hours, of which a false start took 22:
+a new cluster was begun while the old one's nodes still ran elsewhere, and `cluster create` rightly refused.
+
+| p50 / p99 in ms | Seconds | Freshness | Acknowledgements | Nodes' machines: busy, stolen | Loops' cores: ran, waited for one |
+|---|--:|---|---|---|---|
+| 256 partitions, two rounds of churn | 180 | 582 / 1,942 | 34 / 240 | 54%, 13% | 16, 36 |
+| 64 partitions, which get three doors and a pace of 400 ms; no churn | 144 | 492 / 860 | 34 / 97 | 29%, 12% | 11, 5 |
+
+1. **Stolen time follows our wakings.** Empty machines lost 1%. With 20 nodes and no traffic at all they lost 17% on average, and the worst 59%. Each then made about 50,000 context switches and sent 25,000 TCP segments a second, its tunnel's included.
+2. **It is not a stop of the machine,** which is how `tools/noisy.py` and the simulator had imitated it. On seven machines, a real-time thread on each core slept 5 ms at a time for a minute. It was over 3 ms late 16 to 880 times, on one or two cores at once, and never by more than 33 ms.
+   So the loss is spread over very many short delays, and a chain pays for each hop and each waking.
+3. **Threads mostly waited for each other.** With 256 partitions, compilers ran 20 cores, loops 16 and workers 10. The last partition of a stage computed for 2 to 11 ms, heard of its opening after 4 to 33, and waited 9 to 35 for its commit.
+
+Two cheap cures were tried in the second row's run, and neither is in the product:
+
+| Trial | Result |
+|---|---|
+| The optimizing compiler's thresholds raised 10 to 20 times, on every other machine | Compilers took 1.6 cores against 3.9, but loops 7.2 against 4.1, and a subtree computed for 16 ms against 8. Profiled code is too slow to stay in. Those machines also lost more, 15% against 10. |
+| Short scheduler slices for the loop and the syncer; then also compilers in the idle class. By turns of 6 s, on all machines | A run took 255 ms as it was, 233 with the slices and 254 with both, which is noise. |

@@ -295,3 +295,13 @@ A bare packet between idle machines uses four fifths of the lookups' limit, and 
 4. **The limits on lookups and acknowledgements need dedicated machines** to be judged at all. From the seven quietest drivers, in the middle stretch, their p99s were 55 and 235 ms.
 
 **At 600 machines** the model gave 591 / 883. The space would still have 256 partitions, so its chain would be this one. The best stretch bears out that median and contradicts that p99: expect 0.6 to 0.7 s and 1.7 to 2 s on shared hosts. That is an estimate from these runs; the model was not fitted again.
+
+## The fifth question
+
+Since then [a lost region costs only its own lookups](lost-region.md), and [a late mirror catches up](catching-up.md) without throwing its cache away. That was shown on five million edges and a throttled link.
+
+1. Do the services get through ten minutes at full size, with a death and a join? What sets the freshness p99 then?
+2. When all three services of a region are paused for 40 s, do the other 48 stay fresh, and how soon are the three fresh again?
+3. Do services and loaders still fit their heaps, now that [one account](one-account-for-a-service.md) bounds them?
+
+One machine lacks the memory. The run has the third one's machines, with nodes of 5 cores, since that is the last one without a collapse.
