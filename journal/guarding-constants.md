@@ -45,7 +45,7 @@ In two alternating pairs on 7 shared cores, `short-relay` ran 2.07 and 2.20 mill
 | 100 sublists of a constant | 0.2 µs | 3.8 µs |
 
 **What failed.** The first guard for arrays filtered by length, and then asked a hash table. An own array as long as a constant took 50 µs in the second row, since the loop lost its vectors.
-Two slots for each length made the test one that the compiler moves out of the loop. With three constants of one length, a store to another such array still costs about 5 ns.
+Two slots for each length made the test one that the compiler moves out of the loop. With three constants of one length, [a loop remembers its own array](bugs/copied-table-parks-task.md).
 Asking `Proxy` for its class at each view cost 120 ns, where a kept constructor costs 40.
 
 At first a program with constants no longer shared its classes among spaces, so each deploy of one jar began on cold code. `Constants` now keeps the objects of each `define`.

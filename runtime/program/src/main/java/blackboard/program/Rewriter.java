@@ -203,6 +203,7 @@ final class Rewriter {
             method.methodTypeSymbol().returnType(),
             body.maxLocals(),
             to);
+    if (roomy && body.codeLength() < COMPILED_METHOD_BYTES) guards.keepMemos(body);
     Instruction previous = null;
     for (CodeElement element : body) {
       // A debugger stops at this check, so it must lie within the scopes of the parameters.
@@ -211,13 +212,16 @@ final class Rewriter {
         owesCheck = false;
       }
       switch (element) {
-        case LabelTarget target -> passed.add(target.label());
+        case LabelTarget target -> {
+          passed.add(target.label());
+          guards.reach(target.label());
+        }
         case NewPrimitiveArrayInstruction array ->
             checkLength(to.loadConstant(Checks.bytes(array.typeKind())));
         // A push of one width, so that a method which fits on one node fits on all.
         case NewReferenceArrayInstruction _ ->
             checkLength(to.bipush(Checks.bytes(TypeKind.REFERENCE)));
-        case NewMultiArrayInstruction array when roomy -> checkLengths(to, array, body.maxLocals());
+        case NewMultiArrayInstruction array when roomy -> checkLengths(to, array, guards.spare());
         default -> {
           if (ValueFlow.targets(element).stream().anyMatch(passed::contains)) {
             to.invokedynamic(CHECK);

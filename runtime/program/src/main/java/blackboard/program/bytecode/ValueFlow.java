@@ -100,6 +100,11 @@ public final class ValueFlow {
     return fallsThrough ? stack.get(Math.max(0, height - 1), height) : new BitSet();
   }
 
+  /** How many slots the stack holds. */
+  public int height() {
+    return height;
+  }
+
   /** Says anew whether the value on top of the stack is marked. */
   public void markTop(boolean marked) {
     if (height > 0) {

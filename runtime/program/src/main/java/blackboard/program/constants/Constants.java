@@ -3,6 +3,7 @@ package blackboard.program.constants;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
@@ -41,6 +42,14 @@ public final class Constants {
   public static CallSite link(MethodHandles.Lookup caller, String name, MethodType type)
       throws ReflectiveOperationException {
     Constants constants = ((GuardedLoader) caller.lookupClass().getClassLoader()).constants;
+    // Pushing an empty memo would lengthen methods that only just fit.
+    if (name.equals("storeElementWithoutMemo")) {
+      MethodHandle withMemo =
+          MethodHandles.lookup()
+              .bind(constants, "storeElement", type.appendParameterTypes(Object.class));
+      return new ConstantCallSite(
+          MethodHandles.insertArguments(withMemo, type.parameterCount(), (Object) null));
+    }
     return new ConstantCallSite(MethodHandles.lookup().bind(constants, name, type));
   }
 
@@ -93,28 +102,45 @@ public final class Constants {
     return all.contains(object) && JdkObjects.canChange(object);
   }
 
-  void storeElement(Object array, int index, int value) {
-    if (all.containsArray(array)) {
+  /** What a {@linkplain LoopStores memo} holds before its loop, which may never reach the store. */
+  @Nullable Object memoOf(@Nullable Object object) {
+    return object != null && object.getClass().isArray() ? nextMemo(object, null) : null;
+  }
+
+  @Nullable Object memoOf(@Nullable Object object, int index) {
+    return object instanceof Object[] rows && index >= 0 && index < rows.length
+        ? memoOf(rows[index])
+        : null;
+  }
+
+  /** An array that needs no lookup is not worth keeping alive. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Object nextMemo(Object array, @Nullable Object memo) {
+    return array != memo && all.needsLookup(array) && !all.contains(array) ? array : memo;
+  }
+
+  void storeElement(Object array, int index, int value, @Nullable Object memo) {
+    if (all.containsArray(array, memo)) {
       requireSame(
           array instanceof boolean[] flags ? (flags[index] ? 1 : 0) : Array.getInt(array, index),
           value);
     }
   }
 
-  void storeElement(Object array, int index, long value) {
-    if (all.containsArray(array)) requireSame(Array.get(array, index), value);
+  void storeElement(Object array, int index, long value, @Nullable Object memo) {
+    if (all.containsArray(array, memo)) requireSame(Array.get(array, index), value);
   }
 
-  void storeElement(Object array, int index, float value) {
-    if (all.containsArray(array)) requireSame(Array.get(array, index), value);
+  void storeElement(Object array, int index, float value, @Nullable Object memo) {
+    if (all.containsArray(array, memo)) requireSame(Array.get(array, index), value);
   }
 
-  void storeElement(Object array, int index, double value) {
-    if (all.containsArray(array)) requireSame(Array.get(array, index), value);
+  void storeElement(Object array, int index, double value, @Nullable Object memo) {
+    if (all.containsArray(array, memo)) requireSame(Array.get(array, index), value);
   }
 
-  void storeElement(Object array, int index, @Nullable Object value) {
-    if (all.containsArray(array)) requireSame(Array.get(array, index), value);
+  void storeElement(Object array, int index, @Nullable Object value, @Nullable Object memo) {
+    if (all.containsArray(array, memo)) requireSame(Array.get(array, index), value);
   }
 
   void storeField(Object object, int old, int value) {

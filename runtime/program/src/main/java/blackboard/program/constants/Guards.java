@@ -11,8 +11,10 @@ import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one method's instructions, with a question to {@link Constants} wherever one could change
@@ -49,9 +52,11 @@ public final class Guards {
   private final boolean hasConstants;
   private final String method;
   private final ClassDesc result;
-  private final int spare;
   private final CodeBuilder to;
   private final ArrayLiteral literal = new ArrayLiteral();
+  private int spare;
+  private LoopStores loopStores = LoopStores.NONE;
+  private int arrayStores;
 
   /** In a constructor, how many objects await theirs. No call can be given its own before that. */
   private int unconstructed;
@@ -83,12 +88,40 @@ public final class Guards {
     isOwnUnconstructed = method.equals(ConstantDescs.INIT_NAME);
   }
 
+  /** Makes the guards in its loops cheaper, and the method longer. It precedes all other code. */
+  public void keepMemos(CodeAttribute body) {
+    if (guarded.isEmpty()) return;
+    loopStores = new LoopStores(body.elementList(), it -> isGuardedArray(it.typeKind()), spare);
+    spare += loopStores.memos.size();
+    loopStores.memos.values().forEach(memo -> to.aconst_null().astore(memo.slot()));
+  }
+
+  /** The first local variable that holds nothing from one instruction to the next. */
+  public int spare() {
+    return spare;
+  }
+
+  /** Must come just before each label is bound. */
+  public void reach(Label label) {
+    for (LoopStores.Memo memo : loopStores.memos.values()) {
+      if (!label.equals(memo.filledAt())) continue;
+      memo.loads().forEach(to::with);
+      if (memo.loads().size() == 1) ask("memoOf", CD_Object, CD_Object);
+      else ask("memoOf", CD_Object, CD_Object, CD_int);
+      to.astore(memo.slot());
+    }
+  }
+
   /** Must get every instruction in turn, with what would write it unguarded. */
   public void write(Instruction step, Runnable plain) {
     boolean fillsLiteral = literal.isFilledBy(step);
     switch (step) {
-      case ArrayStoreInstruction store when !fillsLiteral && isGuardedArray(store.typeKind()) ->
-          guardElement(store.typeKind().asLoadable());
+      case ArrayStoreInstruction store -> {
+        LoopStores.Memo memo = loopStores.memos.get(arrayStores++);
+        if (!fillsLiteral && isGuardedArray(store.typeKind())) {
+          guardElement(store.typeKind().asLoadable(), memo);
+        }
+      }
       case FieldInstruction field
           when field.opcode() == Opcode.PUTFIELD
               && !isOwnUnconstructed
@@ -134,9 +167,19 @@ public final class Guards {
         || (element == TypeKind.BYTE && guarded.contains(CD_boolean.arrayType()));
   }
 
-  private void guardElement(TypeKind value) {
-    to.storeLocal(value, spare).dup2().loadLocal(value, spare);
-    ask("storeElement", CD_void, CD_Object, CD_int, value.upperBound());
+  private void guardElement(TypeKind value, LoopStores.@Nullable Memo memo) {
+    to.storeLocal(value, spare);
+    if (memo != null && memo.filledAt() == null) {
+      to.dup2().pop().aload(memo.slot());
+      ask("nextMemo", CD_Object, CD_Object, CD_Object).astore(memo.slot());
+    }
+    to.dup2().loadLocal(value, spare);
+    if (memo == null) {
+      ask("storeElementWithoutMemo", CD_void, CD_Object, CD_int, value.upperBound());
+    } else {
+      to.aload(memo.slot());
+      ask("storeElement", CD_void, CD_Object, CD_int, value.upperBound(), CD_Object);
+    }
     to.loadLocal(value, spare);
   }
 

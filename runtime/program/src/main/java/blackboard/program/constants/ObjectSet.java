@@ -60,11 +60,17 @@ final class ObjectSet {
     return group != null && group.contains(object);
   }
 
-  boolean containsArray(Object array) {
+  /** Takes an array that the set is known to lack, if the caller has one. */
+  boolean containsArray(Object array, @Nullable Object lacked) {
+    if (array == lacked) return false;
     int at = hashOfLength(array);
     return firstArrays[at] == array
         || secondArrays[at] == array
         || (hasMoreArrays[at] && contains(array));
+  }
+
+  boolean needsLookup(Object array) {
+    return hasMoreArrays[hashOfLength(array)];
   }
 
   private static int hashOfLength(Object array) {

@@ -156,6 +156,14 @@ class ConstantsTest {
       Base64.getEncoder().encode(new byte[3], c.bytes);
       java.nio.ByteBuffer.wrap(c.bytes).putInt(1);
       Vectors.minPlus(c.ints, 0, 1, new int[1], new int[1], new int[1], 1);
+      for (int[] row : List.of(new int[3], c.grid[9])) for (int i = 0; i < 3; i++) row[i]++;
+      int[][] rows = {new int[3], c.grid[9]}; for (int i = 0; i < 6; i++) rows[i / 3][i % 3] = 1;
+      int[] own = new int[3]; for (int i = 0; i < 3; i++) (i < 2 ? own : c.grid[9])[i] = 1;
+      int[] row = new int[3]; for (int i = 0; i < 2; i++) row[(row = c.grid[9])[0]] = 1;
+      for (int[] row : c.grid) for (int i = 0; i < 3; i++) row[i] = i;
+      int[][] rows = {new int[3]}; int k = 0; for (int i = 0; i < 2; i++) { rows[k][i] = 1; rows[k] = c.grid[9]; }
+      int[][] rows = c.grid; for (int k = 20; k > 0; k--) for (int i = 0; i < 3; i++) if (k < 20) rows[k][i] = 1;
+      int[] none = null; for (int i = 0; i < 3; i++) try { none[i] = 1; } catch (NullPointerException _) { c.grid[9][i] = 1; }
       c.tally.n++;
       c.tally.share += 1;
       c.tally.seen = true;
@@ -280,6 +288,20 @@ class ConstantsTest {
     assertThat(codeOf("static final int[] ONE = {1};", body))
         .contains("storeElement")
         .doesNotContain("copyIfConstant");
+  }
+
+  @Test
+  void aLoopLooksUpEachOfItsArraysOnce() {
+    String table = "static final int[][] TABLE = new int[20][3];";
+    String loop = "int[][] own = new int[20][3]; for (int i = 0; i < 3; i++) ";
+
+    assertThat(codeOf(table, loop + "own[i / 3][i] = i;")).contains("nextMemo");
+    for (String inner :
+        List.of(
+            "for (int[] row : own) for (int k = 0; k < 3; k++) row[k] += row[i];",
+            "for (int k = 0; k < 3; k++) own[i][k] = k > 0 ? own[k][i] : own.length;")) {
+      assertThat(codeOf(table, loop + inner)).contains("memoOf").doesNotContain("nextMemo");
+    }
   }
 
   @Test
