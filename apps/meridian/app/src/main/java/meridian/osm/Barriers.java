@@ -10,6 +10,8 @@ final class Barriers {
   /** Whoever is low enough passes these, if they give their height. */
   private static final Set<String> OVERHEAD = Set.of("height_restrictor", "arch", "sally_port");
 
+  private static final Set<String> OVER_RAILS = Set.of("crossing", "tram_crossing");
+
   private Barriers() {}
 
   /** A node has no direction of its own, so the stricter of the two holds. */
@@ -33,8 +35,12 @@ final class Barriers {
 
   /** On any other node, a width is that of a hump, a kerb, a crossing or the like. */
   private static boolean hasOpening(Map<String, String> tags) {
+    return hasBarrier(tags) && !isCrossing(tags);
+  }
+
+  private static boolean hasBarrier(Map<String, String> tags) {
     String kind = tags.getOrDefault("barrier", "no");
-    return !kind.equals("no") && !kind.equals("kerb") && !isCrossing(tags);
+    return !kind.equals("no") && !kind.equals("kerb");
   }
 
   private static boolean isCrossing(Map<String, String> tags) {
@@ -60,7 +66,7 @@ final class Barriers {
 
   /** Whether a node's access tags tell how the road may be crossed, and not who may go along it. */
   private static boolean isForThoseWhoCross(Map<String, String> tags, Profile profile, String key) {
-    if (!tags.getOrDefault("barrier", "no").matches("no|kerb")) {
+    if (hasBarrier(tags)) {
       return false;
     }
     // A light without a crossing may be a bus gate.
@@ -69,7 +75,7 @@ final class Barriers {
     }
     // Over rails, the path is the crossing itself. Whoever may not ride there can push.
     return isCrossing(tags)
-        || (tags.getOrDefault("railway", "").matches("(tram_)?crossing")
+        || (OVER_RAILS.contains(tags.getOrDefault("railway", ""))
             && !profile.walks()
             && !key.startsWith("access"));
   }

@@ -71,8 +71,9 @@ final class Lines {
   }
 
   private List<String> values(List<String> pieces) {
+    List<String> values = unwrapped(pieces);
+    if (values != null) return values;
     if (pieces.stream().noneMatch(Lines::opens)) return pieces;
-    List<String> values;
     try {
       values = closed(String.join(",", pieces));
       if (values == null) values = withLineBreaks(pieces);
@@ -84,6 +85,20 @@ final class Lines {
     throw new BadInputException(
         "a quote is not closed, or it is in doubt where; close it on this line, and double each"
             + " quote inside a value");
+  }
+
+  /**
+   * Null unless each piece has no quote, or only one at each end. Many feeds quote every value so,
+   * and starting a parser for each of their lines would triple the time.
+   */
+  private static @Nullable List<String> unwrapped(List<String> pieces) {
+    List<String> values = new ArrayList<>(pieces.size());
+    for (String piece : pieces) {
+      int quote = piece.indexOf('"');
+      if (quote > 0 || (quote == 0 && piece.indexOf('"', 1) != piece.length() - 1)) return null;
+      values.add(quote < 0 ? piece : piece.substring(1, piece.length() - 1));
+    }
+    return values;
   }
 
   /** Null if a quote is open at the end, which then takes in the line break. */

@@ -5,7 +5,6 @@ import static meridian.rules.transit.Entry.NONE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
@@ -137,7 +136,7 @@ final class Passes {
           "the trip has no stop_sequence " + Integer.toUnsignedString(sequence));
     }
     boolean namesStop = !call.stop().isEmpty() && call.movedTo().isEmpty();
-    if (namesStop && !sharesStation(place, stop(part, call.stop()))) {
+    if (namesStop && stationAt(place) != stops.station(stop(part, call.stop()))) {
       throw new BadInputException(
           "the trip's stop_sequence %d is not at %s"
               .formatted(sequence, Numbers.shown(call.stop())));
@@ -147,8 +146,7 @@ final class Passes {
 
   private int[] byStop(Call call) {
     int stop = stop(part, stopId(call));
-    int[] atStation =
-        IntStream.range(0, pattern.stops().length).filter(it -> sharesStation(it, stop)).toArray();
+    int[] atStation = placesAt(stops.station(stop));
     if (atStation.length == 0) {
       throw new BadInputException("the trip does not call at " + Numbers.shown(stopId(call)));
     }
@@ -160,7 +158,18 @@ final class Passes {
     return atStop.length == 0 ? atStation : atStop;
   }
 
-  private boolean sharesStation(int place, int stop) {
-    return stops.station(part.firstStop + pattern.stops()[place]) == stops.station(stop);
+  private int[] placesAt(int station) {
+    int[] places = {};
+    for (int place = 0; place < pattern.stops().length; place++) {
+      if (stationAt(place) == station) {
+        places = Arrays.copyOf(places, places.length + 1);
+        places[places.length - 1] = place;
+      }
+    }
+    return places;
+  }
+
+  private int stationAt(int place) {
+    return stops.station(part.firstStop + pattern.stops()[place]);
   }
 }
