@@ -136,8 +136,13 @@ final class Elections {
 
   /** A voter has appeared, so an attempt that is waiting for it may now succeed. */
   void voterAppeared(int node) {
-    if (trial != null && !trial.answered(node) && raft.members().voters().contains(node)) {
-      raft.send(node, request(node, trial.term, true));
+    askAgain(node, poll, false);
+    askAgain(node, trial, true);
+  }
+
+  private void askAgain(int node, @Nullable Poll open, boolean isTrial) {
+    if (open != null && !open.answered(node) && raft.members().voters().contains(node)) {
+      raft.send(node, request(node, open.term, isTrial));
     }
   }
 
@@ -281,7 +286,7 @@ final class Elections {
     if (trial != null && !trial.answered(candidate)) {
       // Two trials have crossed. If both went on, the real votes would split.
       if (logOrder == 0 && rank(raft.self, 0) < rank(candidate, 0)) {
-        voterAppeared(candidate);
+        askAgain(candidate, trial, true);
         return false;
       }
       trial = null;

@@ -117,6 +117,21 @@ class RaftTest {
   }
 
   @Test
+  void aVoteThatWasLostWithItsLinkIsAskedForAgainAtOnce() {
+    stage.node(3).raft.peerLost(1);
+    stage.node(2).raft.peerLost(1);
+    stage.node(2).fireTimers();
+    stage.exchange(letter ->
+        letter.to() != 1 && !(letter.message() instanceof AskVote ask && !ask.trial()));
+    stage.loseAll();
+    assertThat(stage.node(3).raft.leader()).isZero();
+
+    stage.node(2).raft.peerFound(3);
+    stage.talk(2, 3);
+    assertThat(stage.node(3).raft.leader()).isEqualTo(2);
+  }
+
+  @Test
   void aLeaderCommitsWhatItHasBeforeItHandsOver() {
     first.write("a");
     assertThat(first.raft.transferLead(3)).isTrue();
