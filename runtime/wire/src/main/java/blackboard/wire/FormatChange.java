@@ -44,6 +44,9 @@ public enum FormatChange {
   /** In a large cluster, a node invites those to which it posts run after run to dial it. */
   SHORTCUTS(8),
 
+  /** A partition that has worked ahead says what it has accepted, and so spares a run a round. */
+  REPORTS_BEFORE_SEALS(8),
+
   /** A backup says whether its space was protected. */
   PROTECTED_COPIES(8),
 

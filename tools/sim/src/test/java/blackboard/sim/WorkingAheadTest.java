@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,7 @@ class WorkingAheadTest {
   private BiFunction<Integer, Message.Mail, List<Message.Mail>> postman = (_, it) -> List.of(it);
 
   private final Set<Integer> senders = new HashSet<>();
+  private boolean losesSeals;
 
   /** After one day, so that every partition knows its senders. */
   private Script script(boolean inAnyOrder, Day first) {
@@ -98,6 +100,7 @@ class WorkingAheadTest {
   }
 
   private Machine tamper(World world, Machine machine) {
+    long[] enteredAhead = {-1};
     return PlantedBugsTest.replace(
         Machine.class,
         machine,
@@ -106,6 +109,11 @@ class WorkingAheadTest {
           Group from = (Group) post[0];
           Message.Mail sent = Outgoing.MAIL.decode((byte[]) post[1]);
           if (sent.message() instanceof Message.Data) senders.add(from.partition());
+          if (sent.message() instanceof Message.Progress(Signal.Probe _)) {
+            Phase phase = sent.phase();
+            if (phase.ahead()) enteredAhead[0] = phase.version();
+            if (losesSeals && phase.isSealed() && phase.version() == enteredAhead[0]) return;
+          }
           postman
               .apply(from.partition(), sent)
               .forEach(mail -> machine.receive(from, Outgoing.MAIL.encode(mail)));
@@ -165,6 +173,25 @@ class WorkingAheadTest {
     assertThat(first).isNotDone();
     assertThat(countryAtTheEnd(script)).isEqualTo(new Takings(COUNTRY, 3, 3));
     assertThat(coinsAfterEachRun(script, cursor)).containsExactly(3L);
+  }
+
+  @Test
+  void aRunThatWasAllDoneAheadEndsWithoutWordOfItsSeals() {
+    Script script = script(true, BOTH);
+    for (int run = 0; run < 6; run++) trade(script, BOTH);
+    losesSeals = true;
+    // The later tiers enter the run ahead while the slow shop's reports are lost.
+    postman =
+        (from, mail) ->
+            from == SLOW_SHOP && mail.message() instanceof Message.Progress
+                ? List.of()
+                : List.of(mail);
+    long run = script.await(script.space.write(BOTH)).version();
+    script.runFor(SECONDS);
+    postman = (_, mail) -> List.of(mail);
+
+    var latest = script.await(script.space.latestVersion(run, Duration.ofSeconds(20)));
+    assertThat(latest.version()).isEqualTo(run);
   }
 
   @Test
@@ -384,6 +411,28 @@ class WorkingAheadTest {
                     : mail);
 
     assertThat(readsOnlyWholeRuns(script)).isFalse();
+  }
+
+  @Test
+  void aReportThatClaimsToHaveAcceptedEverythingIsCaught() {
+    Script script = script(true, BOTH);
+    postman =
+        (from, mail) ->
+            List.of(
+                mail.message() instanceof Message.Progress(Signal.Answer it)
+                    ? claimingAll(from, mail.phase(), it)
+                    : mail);
+
+    assertThat(readsOnlyWholeRuns(script)).isFalse();
+  }
+
+  private static Message.Mail claimingAll(int partition, Phase phase, Signal.Answer like) {
+    List<Due> all =
+        IntStream.range(0, partition).mapToObj(it -> new Due(it, partition, 1 << 30)).toList();
+    var answer =
+        new Signal.Answer(
+            like.question(), like.term(), like.first(), like.report(), like.dues(), all);
+    return new Message.Mail(0, phase, new Message.Progress(answer));
   }
 
   private static Message.Mail probe(Phase phase, Signal.Probe like, Optional<List<Due>> opening) {

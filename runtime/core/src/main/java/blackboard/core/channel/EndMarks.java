@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * that is wrong lets tasks run twice on parts of their input.
  */
 public final class EndMarks {
+  /** Senders may be so many runs ahead, and have told a leader's predecessor. */
+  private static final int UNSURE_RUNS = 4;
+
   private final int partition;
   private final Ledger ledger;
   private final Outgoing outgoing;
@@ -26,12 +29,14 @@ public final class EndMarks {
   /** By run, and then by sender. */
   private final NavigableMap<Long, Map<Integer, Message.Done>> heard = new TreeMap<>();
 
+  private final long firstRun;
   private long markedRun = -1;
 
   public EndMarks(int partition, Ledger ledger, Outgoing outgoing) {
     this.partition = partition;
     this.ledger = ledger;
     this.outgoing = outgoing;
+    firstRun = ledger.version();
   }
 
   /** Tells the later tiers, once, that this partition has done its work of the present run. */
@@ -54,14 +59,22 @@ public final class EndMarks {
 
   /** What this partition seems to be owed in a run, once all its usual senders have spoken. */
   public Optional<List<Due>> owedIn(long run) {
-    Map<Integer, Message.Done> before = heard.get(run - 1);
-    Map<Integer, Message.Done> now = heard.get(run);
-    if (before == null || now == null) return Optional.empty();
+    // One to which nobody sends need not wait. A new leader cannot tell that from marks it missed.
+    if (!heard.containsKey(run - 1) && run <= firstRun + UNSURE_RUNS) return Optional.empty();
+    Map<Integer, Message.Done> before = heard.getOrDefault(run - 1, Map.of());
+    Map<Integer, Message.Done> now = heard.getOrDefault(run, Map.of());
     for (Map.Entry<Integer, Message.Done> last : before.entrySet()) {
       if (last.getValue().goesOn() && !now.containsKey(last.getKey())) return Optional.empty();
     }
     var dues = new ArrayList<Due>(now.size());
     now.forEach((from, done) -> dues.add(new Due(from, partition, done.chunks())));
     return Optional.of(dues);
+  }
+
+  /** How many chunks it has accepted from each that has marked the present run. */
+  public List<Due> accepted() {
+    return heard.getOrDefault(ledger.version(), Map.of()).keySet().stream()
+        .map(from -> new Due(from, partition, ledger.accepted(from)))
+        .toList();
   }
 }

@@ -13,6 +13,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Urgency;
 import blackboard.core.progress.CoordinatorState;
+import blackboard.core.progress.Due;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.Signal;
@@ -23,11 +24,13 @@ import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.ReplyIndex;
+import blackboard.wire.FormatChange;
 import blackboard.wire.Group;
 import blackboard.wire.Timeline;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -547,7 +550,10 @@ final class Leader {
     if (parts.tiersGoAhead() && phase.isAdmitted() && !phase.paused() && own.hasNothingLeft()) {
       parts.endMarks.mark();
     }
-    long dueMillis = tracker.report(own, asks, loaded);
+    boolean isDoneAhead =
+        phase.ahead() && own.quiet() && context.level().has(FormatChange.REPORTS_BEFORE_SEALS);
+    List<Due> accepted = isDoneAhead ? parts.endMarks.accepted() : List.of();
+    long dueMillis = tracker.report(own, accepted, asks, loaded);
     outgoing.flush(phase, parts.pace.lingerMillis());
     return dueMillis;
   }

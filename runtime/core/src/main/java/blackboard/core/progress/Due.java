@@ -6,4 +6,9 @@ package blackboard.core.progress;
  *
  * @param count how many chunks the sender had committed on the channel, with the last of those
  */
-public record Due(int from, int to, long count) {}
+public record Due(int from, int to, long count) {
+  /** Whether a receiver that has accepted so much has all these chunks. */
+  boolean isMetBy(Due accepted) {
+    return from == accepted.from && to == accepted.to && count <= accepted.count;
+  }
+}

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * reports a {@link Due}, which comes back down in the next opening, and an older report does not
  * hold for a subtree that is owed one. So a stage costs one commit, at the partitions that work.
  *
- * <p>Before its {@link Phase#ahead seal} a tier is woken by chunks that are not counted, so no
- * report from then holds afterwards.
+ * <p>Before its {@link Phase#ahead seal} a tier is woken by chunks that are not counted. So a report
+ * from then holds afterwards only if it had accepted all that the seal names. Such a subtree is not
+ * told of the seal either, and a run whose work was all done ahead ends without another round.
  *
  * <p>In a free-running space a client's write wakes a partition too. So an await asks a numbered
  * question, and counts only reports from leaders that a quorum has confirmed since they heard it.
@@ -44,7 +46,8 @@ public final class Reporter {
   private static final long FREE_RUNNING_GAP_MILLIS = 4;
 
   /** A report, with the phase and the question that it is about. */
-  public record Heard(Phase phase, long question, Report report, List<Due> dues) {
+  public record Heard(
+      Phase phase, long question, Report report, List<Due> dues, List<Due> accepted) {
     boolean answers(long present) {
       return present == NO_QUESTION || present == question;
     }
@@ -52,10 +55,18 @@ public final class Reporter {
     boolean holdsFor(Phase present) {
       return phase.equals(present)
           || (!phase.mustLog(present)
-              && !phase.ahead()
               && report.quiet()
               && !report.rulePaused()
               && report.nextStage() > present.stage());
+    }
+
+    /** Whether it did all its work ahead, if the present phase's seal names just these. */
+    boolean holdsUnderSeal(Phase present, List<Due> owed) {
+      return phase.isSealedBy(present)
+          && !phase.mustLog(present)
+          && report.quiet()
+          && !report.rulePaused()
+          && owed.stream().allMatch(due -> accepted.stream().anyMatch(due::isMetBy));
     }
 
     /** Whether it is the last report of the run that a phase has closed, under the same program. */
@@ -167,6 +178,9 @@ public final class Reporter {
     if (keepsEnd && heard.isLastBefore(phase)) {
       return true;
     }
+    if (heard.phase.ahead() && !heard.phase.equals(phase)) {
+      return opening(phase, member).filter(dues -> heard.holdsUnderSeal(phase, dues)).isPresent();
+    }
     return heard.holdsFor(phase)
         && (heard.phase.equals(phase) || !isOpen(phase) || !owed.containsKey(member));
   }
@@ -196,7 +210,7 @@ public final class Reporter {
     Heard last = children[from - firstChild];
     if (last == null || !theirs.isBehind(last.phase)) {
       children[from - firstChild] =
-          new Heard(theirs, answer.question(), answer.report(), answer.dues());
+          new Heard(theirs, answer.question(), answer.report(), answer.dues(), answer.accepted());
     } else {
       // Perhaps a new leader, which does not know the stages that its partition passed unwritten.
       probeAgain[from - firstChild] = true;
@@ -204,8 +218,8 @@ public final class Reporter {
   }
 
   /** This partition's report, as it may be counted now. */
-  public Heard own(Phase phase, Report report, List<Due> dues) {
-    return new Heard(phase, wantsQuiet() ? confirmedQuestion : NO_QUESTION, report, dues);
+  public Heard own(Phase phase, Report report, List<Due> dues, List<Due> accepted) {
+    return new Heard(phase, wantsQuiet() ? confirmedQuestion : NO_QUESTION, report, dues, accepted);
   }
 
   /** Adds the children's reports to this partition's own. */
@@ -234,7 +248,8 @@ public final class Reporter {
     if (heard == null || !holds(heard, phase, child) || !heard.answers(question)) {
       return Report.behind(heard != null && heard.report.wantsRun(), silence(child));
     }
-    return heard.phase.equals(phase) ? heard.report : heard.report.inLaterStage();
+    boolean isOfThisStage = heard.phase.equals(phase) || heard.phase.ahead();
+    return isOfThisStage ? heard.report : heard.report.inLaterStage();
   }
 
   private static String silence(int partition) {
@@ -278,13 +293,13 @@ public final class Reporter {
     }
   }
 
-  private List<Due> duesWith(Heard own) {
+  private List<Due> ofSubtree(Heard own, Function<Heard, List<Due>> part) {
     if (children.length == 0) {
-      return own.dues;
+      return part.apply(own);
     }
-    var dues = new ArrayList<>(own.dues);
+    var dues = new ArrayList<>(part.apply(own));
     for (Heard heard : children) {
-      dues.addAll(heard == null ? List.of() : heard.dues);
+      dues.addAll(heard == null ? List.of() : part.apply(heard));
     }
     return dues;
   }
@@ -303,7 +318,7 @@ public final class Reporter {
   public long reportUp(Heard own, boolean asks, long nowMillis) {
     Phase phase = own.phase;
     Report report = gather(phase, own);
-    List<Due> dues = duesWith(own);
+    List<Due> dues = ofSubtree(own, Heard::dues);
     Report last =
         reported != null && reported.phase.equals(phase) && reported.answers(question)
             ? reported.report
@@ -331,8 +346,10 @@ public final class Reporter {
     if (dueMillis > nowMillis) {
       return dueMillis;
     }
-    peers.signal(parent, phase, new Signal.Answer(question, term, reported == null, report, dues));
-    reported = new Heard(phase, question, report, dues);
+    List<Due> accepted = phase.ahead() ? ofSubtree(own, Heard::accepted) : List.of();
+    var answer = new Signal.Answer(question, term, reported == null, report, dues, accepted);
+    peers.signal(parent, phase, answer);
+    reported = new Heard(phase, question, report, dues, accepted);
     reportedMillis = nowMillis;
     reportAgain = false;
     return report.wantsRun() && !phase.isAdmitted()

@@ -41,8 +41,16 @@ public sealed interface Signal {
    * @param first whether it is its leader's first
    * @param dues of the chunks that its subtree has deferred in this stage, and of any earlier ones
    *     that may not have been accepted
+   * @param accepted before a seal, how many chunks its subtree had accepted from earlier tiers, in
+   *     the states that it reports; a channel may be left out
    */
-  record Answer(long question, long term, boolean first, Report report, List<Due> dues)
+  record Answer(
+      long question,
+      long term,
+      boolean first,
+      Report report,
+      List<Due> dues,
+      @Since(8) List<Due> accepted)
       implements Signal {}
 
   /** Goes straight to the coordinator of a paced space: this run should not wait for the pace. */

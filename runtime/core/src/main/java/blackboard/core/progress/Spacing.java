@@ -1,18 +1,25 @@
 package blackboard.core.progress;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps runs as far apart as the slowest later tier needs. Closer together they would only queue in
  * front of that tier, where a row gets older and is folded with no others.
  */
 final class Spacing {
+  /** A tier's time is the median of so many runs. One stall says nothing about the next run. */
+  private static final int TIMED_RUNS = 5;
+
   private final long[] admittedMillis;
-  private final long[] tookMillis;
+  private final List<Deque<Long>> tookMillis;
 
   Spacing(int tiers, long nowMillis) {
     admittedMillis = new long[tiers];
-    tookMillis = new long[tiers];
+    tookMillis = Stream.<Deque<Long>>generate(ArrayDeque::new).limit(tiers).toList();
     Arrays.fill(admittedMillis, nowMillis);
   }
 
@@ -22,7 +29,9 @@ final class Spacing {
       Phase before = from.phases().get(tier);
       Phase after = to.phases().get(tier);
       if (after.closed() > before.closed()) {
-        tookMillis[tier] = nowMillis - admittedMillis[tier];
+        Deque<Long> took = tookMillis.get(tier);
+        took.add(nowMillis - admittedMillis[tier]);
+        if (took.size() > TIMED_RUNS) took.remove();
       }
       if (after.nextSealedRun() > before.nextSealedRun()) {
         admittedMillis[tier] = nowMillis;
@@ -42,9 +51,14 @@ final class Spacing {
       if (hasQueue) {
         return Long.MAX_VALUE;
       }
-      slowestMillis = Math.max(slowestMillis, tookMillis[tier]);
+      slowestMillis = Math.max(slowestMillis, usualMillis(tier));
     }
     // Times vary, and a run loses more by waiting for a tier than by leaving it idle.
     return admittedMillis[0] + slowestMillis + slowestMillis / 4;
+  }
+
+  private long usualMillis(int tier) {
+    Deque<Long> took = tookMillis.get(tier);
+    return took.stream().sorted().skip(Math.max(0, took.size() - 1) / 2).findFirst().orElse(0L);
   }
 }

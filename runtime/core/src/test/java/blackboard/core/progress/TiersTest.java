@@ -87,6 +87,37 @@ class TiersTest {
   }
 
   @Test
+  void oneStalledRunDoesNotKeepTheNextOnesApart() {
+    talk.hears(quiet(), quiet());
+    for (long tookMillis : new long[] {80, 80, 1000}) {
+      talk.nowMillis += tookMillis;
+      talk.hears(quiet().withWaitingWrites(), quiet());
+      talk.hears(quiet().withWaitingWrites(), quiet());
+    }
+
+    talk.nowMillis += 100;
+    assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
+        .isEqualTo("run 4, stage 0 | run 3, stage 0");
+  }
+
+  @Test
+  void anOpeningNamesNothingThatWasSentInALaterRun() {
+    var three = new Conversation(true, 3);
+    while (!three.hears(quiet(), quiet(), quiet()).startsWith("run 0")) {}
+    var early = new Due(0, 3, 1);
+    var late = new Due(0, 3, 2);
+    three.hears(quiet().owing(early), quiet(), quiet());
+    three.hears(quiet().withWaitingWrites(), busy(), quiet());
+    assertThat(three.hears(quiet().owing(late), busy(), quiet()))
+        .isEqualTo("before run 2 | run 0, stage 0 | before run 0");
+
+    three.hears(quiet(), quiet(), quiet());
+    assertThat(three.probes.getLast().opening()).contains(List.of(early));
+    assertThat(three.hears(quiet(), quiet(), quiet())).endsWith("before run 2 | run 1, stage 0");
+    assertThat(three.probes.getLast().opening()).contains(List.of(late));
+  }
+
+  @Test
   void aWriteToALaterTierMakesTheFirstCutARun() {
     talk.hears(quiet(), quiet());
     assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 1 | before run 1");

@@ -1,0 +1,68 @@
+# A shorter chain
+
+## The problem
+
+On [many shared machines](a-thousand-nodes-at-full-load.md) a stage's last partition computes for 3 to 11 ms and takes 50 to 110. Fifty million edges in 256 partitions had seven stages in a row, and each waited for its slowest machine.
+This is the path from an acknowledgement to a service, with the means of a run on 320 nodes of 16 machines. A commit is two hops and a sync, and needs the leader and the quicker follower.
+
+| Step | Hops, commits | Waits for the slowest of | ms |
+|---|---|---|--:|
+| Until the run is cut | | | 100 |
+| The coordinator logs the cut, and tells the door | 1, 1 | 3 machines | 15 |
+| The door passes its rows on, and reports | 1, 1 | 3 | 28 |
+| Subtrees: the opening and, by a relay, the tuples; the work; the report | 2, 1 | 169 leaders, their followers and relays | 118 |
+| Levels 2, 3, 4 and 5, likewise | 8, 4 | 46, 23, 11 and 5 | 82, 65, 61, 56 |
+| The root | 2, 1 | 1 | 22 |
+| In line for a tier | | | 24 |
+| The coordinator logs the end. Each partition hears of it, pushes the run, logs the end and reports. | 3, 2 | all 256, but most have done so already | 74 |
+
+**That layout did not work ahead, and could not have gained by it.** Its subtrees had 2,000 vertices, so that a busy town spread over many partitions. Each partition of the next tier then held 35 cells, whose children lay on nearly all 169.
+
+**A stall in one tier holds up the other runs in two ways.** Runs queue before that tier, and none is cut meanwhile. And a run is announced only when every partition has said that it did not tear it, which an early tier says with its report of the next run.
+
+## What changed
+
+1. **A wide space has taller subtrees.** From 128 partitions on, one subtree for every second partition is enough. Fifty million edges get level 3, as on 33 partitions, where six such subtrees to a partition carry 400,000 updates a second.
+   Two tiers go. A subtree's partition sends to one parent where it sent to dozens, and a parent waits for about eight children. So these spaces now work ahead, with the one door and the short pace that they had.
+2. **A report from before a seal counts,** if it says that its partition had accepted every chunk that the seal names. The seal used to cost each tier a round trip to all its machines, one tier after another, however early the work was done.
+   A partition to which nobody has sent lately does not wait at all. The list of accepted chunks is new on the wire, so this waits for `cluster finalize`.
+3. **An opening names only its own run's chunks.** The door is runs ahead of the top, and sends to every level. Each opening had its partitions store those later chunks, in an entry for which the run waited.
+4. **A tier hears of its end once the last tier has entered the run,** even ahead. Otherwise the announcement would begin to wait for the subtrees only when all else was done.
+5. **Runs keep apart by the median of a tier's last five times,** and not by the last.
+
+## Figures
+
+The simulator ran 256 partitions on 48 nodes, with a tree of cells like the map's and a mirror. Each node lost time as in `tools/noisy.py`: 18% at the median, in stops of 12 ms.
+A hop took 1 ms, a sync 1 and a batch 2, and tasks took no time. Every row had the same four draws of 24 s. Times are in ms, from a write until the mirror shows it. The p99s rest on one or two handovers each, and mean little.
+
+| | p50 | p90 | p99 |
+|---|--:|--:|--:|
+| Taller subtrees, with 3 | 261 | 361 | 512 |
+| And working ahead | 253 | 352 | 480 |
+| And 2 | 239 | 334 | 474 |
+| And each tier told of its end at once, which is nearly 4 | 240 | 333 | 564 |
+
+## Is the spacing right?
+
+The run on 320 nodes was replayed, with each tier's real times and stalls, under other rules. Today's rule gave 590 / 1,760 ms, where 572 / 1,923 were measured.
+
+| Runs keep apart by | Runs | p50 | p97 | p99 |
+|---|--:|--:|--:|--:|
+| Nothing, but none is cut while one is in line | 1,440 | 662 | 1,332 | 1,812 |
+| The slowest tier's last time | 1,387 | 614 | 1,196 | 1,688 |
+| 1.25 times that, as before | 1,209 | 590 | 1,262 | 1,760 |
+| **1.25 times the median of five** | 1,218 | 600 | 1,156 | 1,648 |
+| 1.25 times the median of nine | 1,230 | 600 | 1,250 | 1,864 |
+| 1.5 times the lesser of two | 1,163 | 598 | 1,154 | 1,616 |
+
+**The guess that tiers which only wait need no spacing was wrong.** A tier takes one run at a time whatever it spends the time on. The tail's differences rest on a few stalls, and are hardly more than noise.
+The median was kept since that run shows the subtrees idle for 400 ms after a stall of 676 in another tier.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Every tier that works ahead logs that its cut has passed, so that no announcement waits for it | Tried in the simulator. It gained 8 ms at the median in one layout and nothing in the other, since services still wait for each leader's push. It costs an entry and a report. |
+| Announce without the reports of the end, if the cut passed in less time than a partition waits before it tears | A version would then be whole only while clocks behave. |
+| The subtrees enter a run before the door has cut it | Their writes and takes would wait for that cut. It is a third entry in each run, to save at most 30 ms. |
+| End a run without its slowest partition | A write is in the run that its acknowledgement names. |
