@@ -39,6 +39,9 @@ public record Blueprint(List<Integer> shares, boolean inPlace, int localLevel, i
   /** A run through a long chain takes half a second, which leaves less time to wait for one. */
   private static final Duration LONG_CHAIN_PACE = Duration.ofMillis(125);
 
+  /** A wide space has at least so many times the share of its first tier. */
+  private static final int WIDE_PER_FIRST_TIER = 100;
+
   private static final int LEVELS = Names.MAX_LEVEL + 1;
 
   /**
@@ -102,8 +105,23 @@ public record Blueprint(List<Integer> shares, boolean inPlace, int localLevel, i
     return tiers() >= (isPaired() ? LONG_CHAIN_TIERS : MOST_TIERS);
   }
 
+  /** Whether it is meant for so many partitions that its runs mostly wait for the slowest. */
+  private boolean isWide() {
+    return !isPaired()
+        && WIDE_PER_FIRST_TIER * shares.getFirst() <= Arrays.stream(shareArray()).sum();
+  }
+
+  /**
+   * Whether a cell starts as soon as its children are done. A short chain on few machines gains
+   * nothing for the added entries (journal/working-ahead.md), and paired tiers have stages. With
+   * subtrees smaller than a town, each partition above them would wait for nearly all.
+   */
+  boolean worksAhead() {
+    return !isPaired() && (isTall() || (isWide() && localLevel > 1));
+  }
+
   Duration pace() {
-    return tiers() >= LONG_CHAIN_TIERS ? LONG_CHAIN_PACE : PACE;
+    return tiers() >= LONG_CHAIN_TIERS || isWide() ? LONG_CHAIN_PACE : PACE;
   }
 
   /** The tier of the cells of a level. A loader must place them in its stretch of keys. */

@@ -96,9 +96,8 @@ public final class Meridian extends MeridianProgram {
       Tiers tiers = rules.inTiers(blueprint.shareArray());
       parts = define(rules, Placing.in(tiers, rules, blueprint));
       tiers.joinWhile(parts.joiner());
-      // Any run may be joint, so no rule relies on the tiers' order. A short chain gains nothing
-      // for the added entries (journal/working-ahead.md), and paired tiers have stages.
-      if (blueprint.isTall() && !blueprint.isPaired()) tiers.inAnyOrder();
+      // Any run may be joint, so no rule relies on the tiers' order.
+      if (blueprint.worksAhead()) tiers.inAnyOrder();
     } else {
       rules.inRuns();
       parts = define(rules, Placing.withoutTiers(rules, blueprint));

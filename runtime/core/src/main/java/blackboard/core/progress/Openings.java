@@ -78,8 +78,7 @@ final class Openings {
         setAside(tier, ANY_RUN);
         openings.set(
             tier,
-            Optional.of(
-                known.values().stream().filter(due -> tierOf[due.to()] == to).toList()));
+            Optional.of(known.values().stream().filter(due -> tierOf[due.to()] == to).toList()));
       }
     }
     return asking ? lastQuestion : Signal.NO_QUESTION;
@@ -129,10 +128,7 @@ final class Openings {
   /** Keeps what a tier has sent to later ones for their openings of a run. */
   private void setAside(int tier, long run) {
     for (Due due : takeUntold(it -> tierOf[it.from()] == tier && isForLaterTier(it))) {
-      fromEarlierTiers
-          .get(tierOf[due.to()])
-          .computeIfAbsent(run, _ -> new ArrayList<>())
-          .add(due);
+      fromEarlierTiers.get(tierOf[due.to()]).computeIfAbsent(run, _ -> new ArrayList<>()).add(due);
     }
   }
 

@@ -31,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * reports a {@link Due}, which comes back down in the next opening, and an older report does not
  * hold for a subtree that is owed one. So a stage costs one commit, at the partitions that work.
  *
- * <p>Before its {@link Phase#ahead seal} a tier is woken by chunks that are not counted. So a report
- * from then holds afterwards only if it had accepted all that the seal names. Such a subtree is not
- * told of the seal either, and a run whose work was all done ahead ends without another round.
+ * <p>Before its {@link Phase#ahead seal} a tier is woken by chunks that are not counted. So a
+ * report from then holds afterwards only if it had accepted all that the seal names. Such a subtree
+ * is not told of the seal either, and a run whose work was all done ahead ends without another
+ * round.
  *
  * <p>In a free-running space a client's write wakes a partition too. So an await asks a numbered
  * question, and counts only reports from leaders that a quorum has confirmed since they heard it.

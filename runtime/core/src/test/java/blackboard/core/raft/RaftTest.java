@@ -121,8 +121,8 @@ class RaftTest {
     stage.node(3).raft.peerLost(1);
     stage.node(2).raft.peerLost(1);
     stage.node(2).fireTimers();
-    stage.exchange(letter ->
-        letter.to() != 1 && !(letter.message() instanceof AskVote ask && !ask.trial()));
+    stage.exchange(
+        letter -> letter.to() != 1 && !(letter.message() instanceof AskVote ask && !ask.trial()));
     stage.loseAll();
     assertThat(stage.node(3).raft.leader()).isZero();
 

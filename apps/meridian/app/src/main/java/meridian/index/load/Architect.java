@@ -42,6 +42,15 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
   /** With fewer, a cluster has processors to spare and wants short runs. */
   private static final int LEAST_SUBTREES = 2;
 
+  /**
+   * With so many, a run waits for the slowest machine of each tier far longer than any computes,
+   * even for a busy town (journal/a-shorter-chain.md).
+   */
+  private static final int WIDE_PARTITIONS = 128;
+
+  /** There it is enough that the map spreads over the nodes' memory. */
+  private static final double ENOUGH_SUBTREES_IF_WIDE = 0.5;
+
   private static final int USUAL_LOCAL_LEVEL = 2;
   private static final int HIGHEST_LOCAL_LEVEL = 5;
 
@@ -56,7 +65,8 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
 
   /**
    * A request waits for all doors, so a long chain has one: it limits the rate before that does.
-   * Behind a short chain, many partitions can repair more than one door passes on.
+   * Behind a short chain, many partitions can repair more than one door passes on. A wide space has
+   * one too, since with more, writes wait until each cut has passed them all.
    */
   private static final int PARTITIONS_PER_DOOR = 16;
 
@@ -97,7 +107,7 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
             LEAST_TIERS,
             Math.clamp(partitions / PARTITIONS_PER_TIER, LEAST_TIERS, Blueprint.MOST_TIERS));
     int doors =
-        root < TALL_LEVEL && tiers < Blueprint.LONG_CHAIN_TIERS
+        root < TALL_LEVEL && tiers < Blueprint.LONG_CHAIN_TIERS && partitions < WIDE_PARTITIONS
             ? Math.clamp(partitions / PARTITIONS_PER_DOOR - 1, 1, MOST_DOORS)
             : 1;
     int[] sizeOfTier = new int[tiers];
@@ -115,15 +125,17 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
   }
 
   private int localLevel(int root, int partitions) {
+    boolean isWide = partitions >= WIDE_PARTITIONS;
     int level = HIGHEST_LOCAL_LEVEL;
     while (level > USUAL_LOCAL_LEVEL
         && level > root - (Blueprint.MOST_TIERS - 2)
-        && subtreesEach(level, partitions) < ENOUGH_SUBTREES) {
+        && subtreesEach(level, partitions) < (isWide ? ENOUGH_SUBTREES_IF_WIDE : ENOUGH_SUBTREES)) {
       level--;
     }
     double each = subtreesEach(USUAL_LOCAL_LEVEL, partitions);
     boolean splitsTowns =
         level == USUAL_LOCAL_LEVEL
+            && !isWide
             && partitions >= MANY_PARTITIONS
             && each >= LEAST_SUBTREES
             && each < ENOUGH_SMALL_SUBTREES;

@@ -30,7 +30,7 @@ class ArchitectTest {
     "20000000, 12, 3, 1 7 2 2",
     "17400000, 33, 3, 2 24 5 2",
     "5000000, 64, 1, 4 42 11 5 2",
-    "17400000, 256, 1, 2 169 46 23 11 5",
+    "17400000, 256, 3, 2 217 32 5",
     "790000000, 256, 5, 2 175 40 20 10 5 2 2"
   })
   void theSubtreesGetMostPartitions(int vertices, int partitions, int localLevel, String sizes) {
@@ -39,6 +39,16 @@ class ArchitectTest {
     assertThat(blueprint.localLevel()).isEqualTo(localLevel);
     assertThat(IntStream.range(0, table.tiers()).mapToObj(tier -> "" + table.size(tier)))
         .containsExactly(sizes.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"33, 1, 400, false", "100, 3, 400, false", "128, 1, 125, true", "1000, 1, 125, true"})
+  void aWideSpaceHasOneDoorAndWorksAhead(int partitions, int doors, long pace, boolean isAhead) {
+    Blueprint blueprint = architect(17_400_000).blueprint(partitions);
+    Schema schema = Schema.of(ProgramMaker.of(blueprint), null);
+    assertThat(blueprint.doors()).isEqualTo(doors);
+    assertThat(schema.paceMillis()).isEqualTo(pace);
+    assertThat(schema.tiersInAnyOrder()).isEqualTo(isAhead);
   }
 
   @Test
