@@ -22,7 +22,7 @@ This is the path from an acknowledgement to a service, with the means of a run o
 
 ## What changed
 
-1. **A wide space has taller subtrees.** From 128 partitions on, one subtree for every second partition is enough. Fifty million edges get level 3, as on 33 partitions, where six such subtrees to a partition carry 400,000 updates a second.
+1. **A wide space has taller subtrees.** From 128 partitions on, or 48 on many nodes, it no longer needs even one subtree for each. Fifty million edges get level 3, as on 33 partitions, where six such subtrees to a partition carry 400,000 updates a second.
    Two tiers go. A subtree's partition sends to one parent where it sent to dozens, and a parent waits for about eight children. So these spaces now work ahead, with the one door and the short pace that they had.
 2. **A report from before a seal counts,** if it says that its partition had accepted every chunk that the seal names. The seal used to cost each tier a round trip to all its machines, one tier after another, however early the work was done.
    A partition to which nobody has sent lately does not wait at all. The list of accepted chunks is new on the wire, so this waits for `cluster finalize`.

@@ -40,7 +40,7 @@ public record Blueprint(List<Integer> shares, boolean inPlace, int localLevel, i
   private static final Duration LONG_CHAIN_PACE = Duration.ofMillis(125);
 
   /** A wide space has at least so many times the share of its first tier. */
-  private static final int WIDE_PER_FIRST_TIER = 100;
+  private static final int WIDE_PER_FIRST_TIER = 40;
 
   private static final int LEVELS = Names.MAX_LEVEL + 1;
 

@@ -48,8 +48,11 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
    */
   private static final int WIDE_PARTITIONS = 128;
 
+  /** So it does with this many, if nearly each has a node to itself. */
+  private static final int WIDE_PARTITIONS_ON_MANY_NODES = 48;
+
   /** There it is enough that the map spreads over the nodes' memory. */
-  private static final double ENOUGH_SUBTREES_IF_WIDE = 0.5;
+  private static final double ENOUGH_SUBTREES_IF_WIDE = 0.7;
 
   private static final int USUAL_LOCAL_LEVEL = 2;
   private static final int HIGHEST_LOCAL_LEVEL = 5;
@@ -98,16 +101,23 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
     return Math.clamp(Math.ceilDiv(edgeCount * BYTES_PER_EDGE, roomBytes), MOST_PARTITIONS, even);
   }
 
+  /** For a few large nodes. */
   public Blueprint blueprint(int partitions) {
+    return blueprint(partitions, 1);
+  }
+
+  public Blueprint blueprint(int partitions, int nodes) {
+    boolean isWide =
+        partitions >= (2 * nodes > partitions ? WIDE_PARTITIONS_ON_MANY_NODES : WIDE_PARTITIONS);
     int root = sizes.level(vertexCount);
-    int local = localLevel(root, partitions);
+    int local = localLevel(root, partitions, isWide);
     int tiers =
         Math.clamp(
             2L + root - local - (root < TALL_LEVEL ? 1 : 0),
             LEAST_TIERS,
             Math.clamp(partitions / PARTITIONS_PER_TIER, LEAST_TIERS, Blueprint.MOST_TIERS));
     int doors =
-        root < TALL_LEVEL && tiers < Blueprint.LONG_CHAIN_TIERS && partitions < WIDE_PARTITIONS
+        root < TALL_LEVEL && tiers < Blueprint.LONG_CHAIN_TIERS && !isWide
             ? Math.clamp(partitions / PARTITIONS_PER_DOOR - 1, 1, MOST_DOORS)
             : 1;
     int[] sizeOfTier = new int[tiers];
@@ -124,8 +134,7 @@ public record Architect(int vertexCount, CellTree.Sizes sizes) {
     return new Blueprint(shares(sizeOfTier, partitions), false, local, doors);
   }
 
-  private int localLevel(int root, int partitions) {
-    boolean isWide = partitions >= WIDE_PARTITIONS;
+  private int localLevel(int root, int partitions, boolean isWide) {
     int level = HIGHEST_LOCAL_LEVEL;
     while (level > USUAL_LOCAL_LEVEL
         && level > root - (Blueprint.MOST_TIERS - 2)

@@ -287,15 +287,15 @@ public final class Loader {
 
   private SpaceInfo create(Job job, CellTree.Sizes sizes, long edgeCount) {
     var architect = new Architect(job.graph().vertexCount(), sizes);
+    var members = cluster.client().map().join().members();
     int partitions =
         deployment
             .partitions()
-            .orElseGet(() ->
-                architect.partitionsOn(
-                    cluster.client().map().join().members(), edgeCount, this::leastCapacityBytes));
+            .orElseGet(() -> architect.partitionsOn(members, edgeCount, this::leastCapacityBytes));
     boolean inTiers = job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS);
     Blueprint blueprint =
-        given.orElseGet(() -> inTiers ? architect.blueprint(partitions) : Blueprint.WITHOUT_TIERS);
+        given.orElseGet(() ->
+            inTiers ? architect.blueprint(partitions, members.size()) : Blueprint.WITHOUT_TIERS);
     return cluster.deploy(
         name,
         ProgramMaker.of(blueprint).getClass(),

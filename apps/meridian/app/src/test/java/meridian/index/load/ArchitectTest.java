@@ -42,9 +42,18 @@ class ArchitectTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"33, 1, 400, false", "100, 3, 400, false", "128, 1, 125, true", "1000, 1, 125, true"})
-  void aWideSpaceHasOneDoorAndWorksAhead(int partitions, int doors, long pace, boolean isAhead) {
-    Blueprint blueprint = architect(17_400_000).blueprint(partitions);
+  @CsvSource({
+    "33, 3, 1, 400, false",
+    "64, 16, 3, 400, false",
+    "127, 16, 3, 400, false",
+    "48, 1000, 1, 125, true",
+    "64, 1000, 1, 125, true",
+    "128, 32, 1, 125, true",
+    "1000, 1000, 1, 125, true"
+  })
+  void aWideSpaceHasOneDoorAndWorksAhead(
+      int partitions, int nodes, int doors, long pace, boolean isAhead) {
+    Blueprint blueprint = architect(17_400_000).blueprint(partitions, nodes);
     Schema schema = Schema.of(ProgramMaker.of(blueprint), null);
     assertThat(blueprint.doors()).isEqualTo(doors);
     assertThat(schema.paceMillis()).isEqualTo(pace);
