@@ -59,7 +59,13 @@ final class MirrorTable {
   /** This table at one version that has, or is about to have, a view. */
   static final class Epoch {
     final long version;
-    private final Map<Key, KeyRows<Object>> replaced = new ConcurrentHashMap<>();
+
+    /** The rows that its end has replaced, once it has ended and until it is released. */
+    private volatile @Nullable RowsByKey replaced;
+
+    /** The rows that were fetched too late to be right for the next. */
+    private final Map<Key, KeyRows<Object>> late = new ConcurrentHashMap<>();
+
     private final Map<Order, CompletableFuture<KeyRows<Object>>> loading = new HashMap<>();
 
     /** For each partition, the keys that changed on the way to the next epoch. */
@@ -117,7 +123,7 @@ final class MirrorTable {
   private final int index;
   private final Mirror mirror;
   private final OpenSpace open;
-  private final RowsByKey cache = new RowsByKey();
+  private final RowsByKey cache = new RowsByKey(0);
   private final List<LateChanges> lateChanges;
 
   /** For each partition, how many of its keys are cached. */
@@ -194,7 +200,9 @@ final class MirrorTable {
 
   private static @Nullable KeyRows<Object> replaced(Key key, Epoch epoch) {
     for (Epoch at = epoch; at != null; at = at.next) {
-      KeyRows<Object> rows = at.replaced.get(key);
+      RowsByKey replaced = at.replaced;
+      KeyRows<Object> rows = replaced == null ? null : replaced.get(key);
+      if (rows == null || !rows.covers(epoch.version)) rows = at.late.get(key);
       if (rows != null && rows.covers(epoch.version)) return rows;
     }
     return null;
@@ -246,6 +254,7 @@ final class MirrorTable {
    * that may never be read are left to their first reader.
    */
   void prepare(long since, List<Stride> path) {
+    if (changesNothing(path)) return;
     List<Stride.Part> parts = parts(path);
     boolean hasRoom = mirror.hasRoomForPatches();
     boolean isPassing = mirror.knowsOfLaterThan(path.getLast().version);
@@ -264,7 +273,16 @@ final class MirrorTable {
     }
   }
 
+  /** True of most tables in most partitions, of which a step may have thousands of pairs. */
+  private boolean changesNothing(List<Stride> path) {
+    for (int i = 0; i < path.size(); i++) {
+      if (!path.get(i).table(index).names.isEmpty()) return false;
+    }
+    return true;
+  }
+
   private List<Stride.Part> parts(List<Stride> path) {
+    if (path.size() == 1) return List.of(path.getFirst().table(index));
     List<Stride.Part> parts = new ArrayList<>(path.size());
     for (Stride stride : path) parts.add(stride.table(index));
     return parts;
@@ -279,34 +297,23 @@ final class MirrorTable {
    * starts to fetch the warm ones that the paths do not give.
    */
   CompletableFuture<Boolean> advance(Epoch old, Epoch next, Advance how) {
-    List<List<Stride.Part>> parts = how.paths.stream().map(this::parts).toList();
+    List<List<Stride.Part>> parts = new ArrayList<>(how.paths.size());
+    List<List<Stride.Names>> names = new ArrayList<>(how.paths.size());
+    for (List<Stride> path : how.paths) {
+      List<Stride.Part> own = changesNothing(path) ? List.of() : parts(path);
+      parts.add(own);
+      names.add(own.isEmpty() ? List.of() : own.stream().map(part -> part.names).toList());
+    }
     List<Wanted> wanted = new ArrayList<>();
     synchronized (this) {
-      old.changes =
-          parts.stream().map(path -> path.stream().map(part -> part.names).toList()).toList();
-      old.next = next;
       List<List<KeyRows<Object>>> changed = changedRows(parts);
+      old.replaced = new RowsByKey(changed.stream().mapToInt(List::size).sum());
+      old.changes = names;
+      old.next = next;
       for (int partition = 0; partition < parts.size(); partition++) {
-        List<Stride.Part> path = parts.get(partition);
-        lateChanges.get(partition).follow(old.version, path);
+        lateChanges.get(partition).follow(old.version, how.paths.get(partition), index);
         for (KeyRows<Object> rows : changed.get(partition)) {
-          Key key = rows.key();
-          KeyRows<Object> current = rows.covers(old.version) ? rows : null;
-          unfollow(rows);
-          if (current != null) leave(current, old, path.getLast(), how);
-          if (!isWarm(rows) || (how.hasGap && guests.contains(key))) {
-            evict(key);
-            continue;
-          }
-          KeyRows<Object> made = Patching.along(path, key, current, binding.codec(), false);
-          if (made != null) {
-            put(made, rows);
-          } else if (!mirror.refetches(recordClass, key)) {
-            evict(key);
-          } else if (!guests.contains(key)) {
-            var order = new Order(key, how.hasGap ? Lane.CATCHING_UP : null);
-            wantAgain(order, current, path, old.version, next, wanted);
-          }
+          replace(rows, parts.get(partition), old, next, how, wanted);
         }
       }
     }
@@ -314,11 +321,37 @@ final class MirrorTable {
     return Futures.ended(wanted.stream().map(Wanted::rows).toList());
   }
 
+  private void replace(
+      KeyRows<Object> rows,
+      List<Stride.Part> path,
+      Epoch old,
+      Epoch next,
+      Advance how,
+      List<Wanted> wanted) {
+    Key key = rows.key();
+    KeyRows<Object> current = rows.covers(old.version) ? rows : null;
+    unfollow(rows);
+    if (current != null) leave(current, old, path.getLast(), how);
+    if (!isWarm(rows) || (how.hasGap && guests.contains(key))) {
+      evict(key);
+      return;
+    }
+    KeyRows<Object> made = Patching.along(path, key, current, binding.codec(), false);
+    if (made != null) {
+      put(made, rows);
+    } else if (!mirror.refetches(recordClass, key)) {
+      evict(key);
+    } else if (!guests.contains(key)) {
+      var order = new Order(key, how.hasGap ? Lane.CATCHING_UP : null);
+      wantAgain(order, current, path, old.version, next, wanted);
+    }
+  }
+
   /** When all rows are fetched again, the heap may have no room for the old ones beside them. */
   private static void leave(KeyRows<Object> rows, Epoch old, Stride.Part last, Advance how) {
     rows.throughVersion = old.version;
     if (!last.differing.isUnknown() || how.roomBytes.addAndGet(-rows.weightBytes) >= 0) {
-      old.replaced.put(rows.key(), rows);
+      Objects.requireNonNull(old.replaced).put(rows);
       old.replacedBytes += rows.weightBytes;
     }
   }
@@ -350,6 +383,10 @@ final class MirrorTable {
     List<List<KeyRows<Object>>> changed = new ArrayList<>();
     var unknown = new BitSet();
     for (List<Stride.Part> path : paths) {
+      if (path.isEmpty()) {
+        changed.add(List.of());
+        continue;
+      }
       Collection<KeyRows<Object>> rows =
           path.size() == 1 ? new ArrayList<>() : new LinkedHashSet<>();
       if (path.stream().anyMatch(part -> part.names.isUnknown())) {
@@ -533,8 +570,8 @@ final class MirrorTable {
     KeyRows<Object> held = cache.get(key);
     if (last.changes != null || last.released) {
       rows.throughVersion = last.version;
-      last.replaced.put(key, rows);
-      mirror.lateRows.added(last.replaced, key, rows.weightBytes);
+      last.late.put(key, rows);
+      mirror.lateRows.added(last.late, key, rows.weightBytes);
       // Outdated rows still mark the key as one to keep warm, but must not displace newer ones.
       if (held != null && held.throughVersion >= rows.throughVersion) return;
     }
@@ -546,7 +583,8 @@ final class MirrorTable {
     epoch.released = true;
     epoch.changes = null;
     epoch.next = null;
-    epoch.replaced.clear();
+    epoch.replaced = null;
+    epoch.late.clear();
   }
 
   private void put(KeyRows<Object> rows, @Nullable KeyRows<Object> held) {

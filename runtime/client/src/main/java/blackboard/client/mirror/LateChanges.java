@@ -26,9 +26,10 @@ public final class LateChanges {
   }
 
   /** Takes the path from a version, which is where the last one ended. */
-  public synchronized void follow(long since, List<Stride.Part> path) {
+  public synchronized void follow(long since, List<Stride> path, int table) {
     if (since != newest) forgetUpTo(since);
-    for (Stride.Part part : path) {
+    for (int i = 0; i < path.size(); i++) {
+      Stride.Part part = path.get(i).table(table);
       // A stride over several versions hides a change that was undone within it.
       if (part.version != newest + 1 || part.names.isUnknown()) {
         forgetUpTo(part.version);

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest cached rows of each key. Any thread may read while one writes. The rows lie in the
- * slots and carry their key, so a hit waits for memory twice, and a {@code HashMap}'s four times.
+ * Some rows for each key. Any thread may read while one writes. The rows lie in the slots and carry
+ * their key, so a hit waits for memory twice, and a {@code HashMap}'s four times.
  */
 public final class RowsByKey {
   private static final int FEWEST_SLOTS = 16;
@@ -16,11 +16,19 @@ public final class RowsByKey {
   /** Left by a removal, so that readers go on to the keys that were put behind it. */
   private static final Object GONE = new Object();
 
-  private volatile AtomicReferenceArray<@Nullable Object> slots =
-      new AtomicReferenceArray<>(FEWEST_SLOTS);
+  private volatile AtomicReferenceArray<@Nullable Object> slots;
 
   /** The slots that are not null, which are never more than half. */
   private int taken;
+
+  /** It takes so many keys without having to grow. */
+  public RowsByKey(int keyCount) {
+    slots = slotsFor(keyCount);
+  }
+
+  private static AtomicReferenceArray<@Nullable Object> slotsFor(int keyCount) {
+    return new AtomicReferenceArray<>(Math.max(FEWEST_SLOTS, Integer.highestOneBit(keyCount) * 4));
+  }
 
   public @Nullable KeyRows<Object> get(Key key) {
     return get(key.high(), key.low());
@@ -61,8 +69,7 @@ public final class RowsByKey {
 
   private void rebuild() {
     List<KeyRows<Object>> values = values();
-    int count = Math.max(FEWEST_SLOTS, Integer.highestOneBit(values.size()) * 4);
-    var fresh = new AtomicReferenceArray<@Nullable Object>(count);
+    AtomicReferenceArray<@Nullable Object> fresh = slotsFor(values.size());
     values.forEach(rows -> fresh.set(slotOf(fresh, rows.key()), rows));
     taken = values.size();
     slots = fresh;

@@ -60,6 +60,11 @@ public final class Stride {
       return equals(UNKNOWN);
     }
 
+    /** Whether it is known that no key changed. */
+    public boolean isEmpty() {
+      return halves.length == 0 && !isUnknown();
+    }
+
     public boolean mayInclude(Key key) {
       return isUnknown() || indexOf(key) >= 0;
     }
@@ -135,7 +140,10 @@ public final class Stride {
     this.version = push.version();
     this.parked = push.parked();
     this.sizeBytes = sizeBytes;
-    push.tables().forEach(changes -> tables.add(Part.of(version, changes)));
+    Part unchanged = Part.of(version, List.of());
+    for (List<Push.Change> changes : push.tables()) {
+      tables.add(changes.isEmpty() ? unchanged : Part.of(version, changes));
+    }
   }
 
   /** A push says nothing of a table that the space gained after the subscription was made. */

@@ -186,7 +186,7 @@ class KeyRowsTest {
 
   @Test
   void rowsAreFoundByKeyThroughRemovalsAndGrowth() {
-    var table = new RowsByKey();
+    var table = new RowsByKey(0);
     Map<Key, KeyRows<Object>> expected = new HashMap<>();
     var random = new Random(1);
     for (int step = 0; step < 50_000; step++) {
