@@ -37,6 +37,7 @@ A hop took 1 ms, a sync 1 and a batch 2, and tasks took no time. Every row had t
 
 | | p50 | p90 | p99 |
 |---|--:|--:|--:|
+| Six tiers, before all this | 346 | 464 | 624 |
 | Taller subtrees, with 3 | 261 | 361 | 512 |
 | And working ahead | 253 | 352 | 480 |
 | And 2 | 239 | 334 | 474 |

@@ -45,7 +45,7 @@ class ArchitectTest {
   @CsvSource({
     "33, 3, 1, 400, false",
     "64, 16, 3, 400, false",
-    "127, 16, 3, 400, false",
+    "100, 25, 3, 400, false",
     "48, 1000, 1, 125, true",
     "64, 1000, 1, 125, true",
     "128, 32, 1, 125, true",
