@@ -77,9 +77,14 @@ final class Branch extends Page {
       repack(index - 1, 2);
     } else if (child.count <= SPARSE && fitsWithNext(index)) {
       repack(index, 2);
-    } else if (child.hasSlack()) {
+    } else if (child.hasSlack(child.count)) {
       repack(index, 1);
     }
+  }
+
+  /** Whether {@link #remove} would leave a page in its place, so that its parent need not hear. */
+  static boolean keepsAfterRemoval(Page child) {
+    return child.count - 1 > SPARSE && !child.hasSlack(child.count - 1);
   }
 
   private boolean fitsWithNext(int index) {

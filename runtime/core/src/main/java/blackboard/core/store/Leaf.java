@@ -272,13 +272,37 @@ final class Leaf extends Page {
   @Override
   @Nullable Page put(
       long high, long low, long row, byte[] array, int offset, int length, Change change) {
-    int index = find(0, high, low, row);
-    if (index >= 0) {
-      change.rows = 0;
-      change.bytes = overwrite(index, array, offset, length);
-      return null;
+    int found = find(0, high, low, row);
+    putAt(found, high, low, row, array, offset, length, change);
+    return count > MAX_ENTRIES ? split(splitIndex(~found)) : null;
+  }
+
+  /** The same unless it would have to split, which only its parent can see to. */
+  boolean putIfRoom(
+      long high, long low, long row, byte[] array, int offset, int length, Change change) {
+    int found = find(0, high, low, row);
+    if (found < 0 && count == MAX_ENTRIES) {
+      return false;
     }
-    index = ~index;
+    putAt(found, high, low, row, array, offset, length, change);
+    return true;
+  }
+
+  private void putAt(
+      int found,
+      long high,
+      long low,
+      long row,
+      byte[] array,
+      int offset,
+      int length,
+      Change change) {
+    if (found >= 0) {
+      change.rows = 0;
+      change.bytes = overwrite(found, array, offset, length);
+      return;
+    }
+    int index = ~found;
     change.rows = 1;
     change.bytes = length;
     ownEnds(count + 1);
@@ -290,12 +314,14 @@ final class Leaf extends Page {
     }
     insertKey(index, high, low, row);
     set(index, array, offset, length);
-    return count > MAX_ENTRIES ? split(splitIndex(index)) : null;
   }
 
   @Override
   void remove(long high, long low, long row, Change change) {
-    int index = find(0, high, low, row);
+    removeAt(find(0, high, low, row), change);
+  }
+
+  void removeAt(int index, Change change) {
     change.rows = -1;
     change.bytes = -length(index);
     dropRow(index);

@@ -119,9 +119,9 @@ abstract sealed class PageKeys permits Page {
     }
   }
 
-  /** Whether its arrays are more than twice as long as they need be. */
-  final boolean hasSlack() {
-    return highs.length > 2 * count + GROWTH;
+  /** Whether its arrays are more than twice as long as so many entries need. */
+  final boolean hasSlack(int entries) {
+    return highs.length > 2 * entries + GROWTH;
   }
 
   /** Keeps its first keys, and returns whether it gave up the room of the others. */

@@ -24,6 +24,7 @@ public final class Store {
   public static final int ROW_OVERHEAD_BYTES = TupleCosts.ROW_BYTES;
 
   private static final Observer[] NO_OBSERVERS = {};
+  private static final Finger[] NO_FINGERS = {};
 
   private final Page.Change change = new Page.Change();
 
@@ -47,6 +48,9 @@ public final class Store {
 
   /** Made by the first change, so a frozen store, which many threads may read, has none. */
   private @Nullable Shortcuts shortcuts;
+
+  /** By tree, from the first change on. Whatever replaces a tree's pages must drop its finger. */
+  private @Nullable Finger[] fingers = NO_FINGERS;
 
   /** These are by tree. A fork has none. */
   private @Nullable Observer[] observers = NO_OBSERVERS;
@@ -229,10 +233,15 @@ public final class Store {
       rowCounts = Arrays.copyOf(rowCounts, tree + 1);
       byteCounts = Arrays.copyOf(byteCounts, tree + 1);
     }
-    Page old = roots[tree];
-    Page root = old == null ? new Leaf(owner()) : old.ownedBy(owner());
-    Page sibling = root.put(high, low, row, array, offset, length, change);
-    changed(tree, sibling == null ? root : Branch.over(root, sibling));
+    if (roots[tree] == null) {
+      roots[tree] = new Leaf(owner());
+    }
+    if (!ownLeaf(tree, high, low, row).putIfRoom(high, low, row, array, offset, length, change)) {
+      Page root = Objects.requireNonNull(roots[tree]);
+      Page sibling = root.put(high, low, row, array, offset, length, change);
+      reshaped(tree, sibling == null ? root : Branch.over(root, sibling));
+    }
+    count(tree);
   }
 
   /** Changes a row by a patch that was made for it, which the next delta then need not find. */
@@ -308,7 +317,7 @@ public final class Store {
       putUnobserved(tree, high, low, row, bytes, 0, bytes.length);
     } else {
       putBytes += bytes.length;
-      ownLeaf(key).setPatched(index, cursor.journal.adopt(bytes));
+      ownLeaf(tree, high, low, row).setPatched(index, cursor.journal.adopt(bytes));
     }
     return true;
   }
@@ -405,8 +414,9 @@ public final class Store {
 
   /** Returns whether the row was there. */
   public boolean remove(int tree, long high, long low, long row) {
-    Page old = root(tree);
-    if (old == null || !contains(tree, high, low, row)) {
+    Leaf leaf = leaf(tree, high, low, row);
+    int index = leaf == null ? -1 : leaf.find(0, high, low, row);
+    if (leaf == null || index < 0) {
       return false;
     }
     Observer observer = observerOf(tree);
@@ -414,13 +424,18 @@ public final class Store {
       observer.before(high, low, row, inputOf(tree, high, low, row));
     }
 
-    Page root = old.ownedBy(owner());
-    root.remove(high, low, row, change);
-    while (root.count == 1 && root instanceof Branch branch) {
-      branch.visitParts(owner());
-      root = branch.children[0];
+    if (leaf.owner == owner && Branch.keepsAfterRemoval(leaf)) {
+      leaf.removeAt(index, change);
+    } else {
+      Page root = Objects.requireNonNull(root(tree)).ownedBy(owner());
+      root.remove(high, low, row, change);
+      while (root.count == 1 && root instanceof Branch branch) {
+        branch.visitParts(owner());
+        root = branch.children[0];
+      }
+      reshaped(tree, root.count == 0 ? null : root);
     }
-    changed(tree, root.count == 0 ? null : root);
+    count(tree);
     resized(tree, -change.bytes, 0);
     if (observer != null) {
       observer.after(high, low, row, null);
@@ -439,7 +454,7 @@ public final class Store {
   }
 
   private void forget(int tree) {
-    roots[tree] = null;
+    reshaped(tree, null);
     waste = waste.without(tree);
     rowCounts[tree] = 0;
     byteCounts[tree] = 0;
@@ -510,9 +525,10 @@ public final class Store {
   }
 
   private void scanInPlaceAt(int tree, long high, long low, long row, Page.Visitor visitor) {
-    Page root = root(tree);
-    if (root != null) {
-      root.scan(
+    Finger finger = finger(tree, high, low, row);
+    Page page = finger != null && finger.covers(high) ? finger.leaf() : root(tree);
+    if (page != null) {
+      page.scan(
           high,
           low,
           row,
@@ -644,6 +660,8 @@ public final class Store {
   private Generation owner() {
     if (owner == null) {
       owner = new Generation(++generation, regionBytes, dropped);
+      // A new array each time, since G1 charges a fence for each reference stored in an old one.
+      fingers = Arrays.copyOf(fingers, roots.length);
     }
     return owner;
   }
@@ -657,27 +675,53 @@ public final class Store {
   }
 
   private @Nullable Leaf leaf(int tree, long high, long low, long row) {
-    Page page = root(tree);
+    Finger finger = finger(tree, high, low, row);
+    Page page = finger == null ? root(tree) : finger.leaf();
     while (page instanceof Branch branch) {
       page = branch.children[branch.childIndex(high, low, row)];
     }
     return (Leaf) page;
   }
 
-  /** The leaf of a row that is known to exist, copied first if another store shares it. */
-  private Leaf ownLeaf(RowKey key) {
-    Page page = Objects.requireNonNull(root(key.tree())).ownedBy(owner());
-    roots[key.tree()] = page;
-    while (page instanceof Branch branch) {
-      page = branch.ownChild(branch.childIndex(key.high(), key.low(), key.row()));
+  /** Moves a tree's finger to a key, if it has one. Readers may race, since each one's is right. */
+  private @Nullable Finger finger(int tree, long high, long low, long row) {
+    if (tree >= fingers.length || !(roots[tree] instanceof Branch root)) {
+      return null;
     }
-    return (Leaf) page;
+    Finger finger = fingers[tree];
+    if (finger == null || !finger.covers(high)) {
+      finger = Finger.at(root, high, low, row, false);
+      fingers[tree] = finger;
+    }
+    return finger;
   }
 
-  private void changed(int tree, @Nullable Page root) {
+  /** The leaf for a key in a tree that has a root, copied first if another store shares it. */
+  private Leaf ownLeaf(int tree, long high, long low, long row) {
+    Generation changing = owner();
+    if (tree >= fingers.length) {
+      fingers = Arrays.copyOf(fingers, roots.length);
+    }
+    Finger finger = fingers[tree];
+    if (finger == null || !finger.covers(high) || finger.leaf().owner != changing) {
+      Page root = Objects.requireNonNull(root(tree)).ownedBy(changing);
+      reshaped(tree, root);
+      finger = Finger.at(root, high, low, row, true);
+      fingers[tree] = finger;
+    }
+    return finger.leaf();
+  }
+
+  private void reshaped(int tree, @Nullable Page root) {
     if (roots[tree] != root) {
       roots[tree] = root;
     }
+    if (tree < fingers.length) {
+      fingers[tree] = null;
+    }
+  }
+
+  private void count(int tree) {
     rowCounts[tree] += change.rows;
     byteCounts[tree] += change.bytes;
   }

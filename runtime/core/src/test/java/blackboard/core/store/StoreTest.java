@@ -53,6 +53,41 @@ class StoreTest {
     }
   }
 
+  /** Such searches start from a {@link Finger}, whose page may have split, joined or been shared. */
+  @Test
+  void searchesNearTheLastOneAgreeWithASortedMap() {
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new SplittableRandom(seed);
+      var model = new TreeMap<Place, byte[]>(ORDER);
+      var store = new Store();
+      long high = 0;
+      for (int batch = 0; batch < 40; batch++) {
+        Store before = store.fork();
+        List<String> modelBefore = rows(model);
+        double removals = random.nextDouble();
+        int drift = random.nextInt(-1, 2);
+        for (int n = random.nextInt(1000); n > 0; n--) {
+          high = Math.clamp(high + drift + random.nextInt(-2, 3), -400, 400);
+          var place = new Place(0, high, random.nextInt(2), random.nextInt(1 + seed));
+          change(random, place, removals, model, store);
+          var atKey = new ArrayList<Long>();
+          store.scanAt(0, high, place.low, 0, row -> atKey.add(row.row()));
+          assertThat(atKey)
+              .isEqualTo(
+                  model.subMap(new Place(0, high, place.low, 0), new Place(0, high, place.low, 99))
+                      .keySet().stream().map(Place::row).toList());
+        }
+        assertThat(rows(before)).isEqualTo(modelBefore);
+        assertThat(rows(store)).isEqualTo(rows(model));
+        assertThat(store.rowCount(0)).isEqualTo(model.size());
+        if (random.nextInt(20) == 0) {
+          store.clear(0);
+          model.clear();
+        }
+      }
+    }
+  }
+
   @Test
   void aDeltaHoldsOnlyTheNetEffect() {
     var store = new Store();
@@ -109,6 +144,15 @@ class StoreTest {
             random.nextLong(-spread, spread),
             random.nextInt(2),
             random.nextInt(3));
+    change(random, place, removals, model, store);
+  }
+
+  private static void change(
+      SplittableRandom random,
+      Place place,
+      double removals,
+      NavigableMap<Place, byte[]> model,
+      Store store) {
     byte[] old = model.get(place);
     assertThat(store.get(place.tree, place.high, place.low, place.row)).isEqualTo(old);
     var input = new Input(new byte[0]);
