@@ -86,7 +86,10 @@ public final class Settling {
     var settling = new Settling(partitions);
     var scratch = new Output();
     for (Completion each : completions) {
-      List<Tuple> outputs = each.outputs().stream().map(it -> types.encode(it, scratch)).toList();
+      List<Tuple> outputs = new ArrayList<>(each.outputs().size());
+      for (Record output : each.outputs()) {
+        outputs.add(types.encode(output, scratch));
+      }
       int from = settling.add(each.lease(), outputs);
       if (completions.size() > 1) outputs.forEach(it -> check(types, it, each.lease(), from));
     }

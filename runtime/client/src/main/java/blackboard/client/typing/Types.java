@@ -32,9 +32,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** One revision of a space's program, as it turns the caller's records into bytes and back. */
 public final class Types {
@@ -55,6 +57,7 @@ public final class Types {
   public final Schema schema;
   public final PartitionTable table;
   private final Layout deployed;
+  private final Set<String> deployedNames;
   private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>();
 
   Types(SpaceSpec spec, Schema schema) {
@@ -62,16 +65,14 @@ public final class Types {
     this.schema = schema;
     this.table = Layout.tableOf(spec);
     this.deployed = Layout.decode(spec.layout());
+    deployedNames = deployed.types().stream().map(Layout.Type::name).collect(Collectors.toSet());
   }
 
   public TupleType named(String name) {
     TupleType type = schema.type(name);
-    if (type == null || deployed.type(name).isEmpty()) {
+    if (type == null || !deployedNames.contains(name)) {
       List<String> names =
-          schema.types().stream()
-              .map(TupleType::name)
-              .filter(n -> deployed.type(n).isPresent())
-              .toList();
+          schema.types().stream().map(TupleType::name).filter(deployedNames::contains).toList();
       throw new Refused(
           Reason.NOT_FOUND,
           "%s has no tuple type %s; it has %s"

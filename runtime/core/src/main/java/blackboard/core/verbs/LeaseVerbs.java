@@ -80,11 +80,7 @@ record LeaseVerbs(
       editor.newerClients().checkTuples(complete.id(), each.outputs(), engine);
     }
     standing.forEach((held, index) ->
-        outputsByLease.put(
-            held,
-            complete.completions().get(index).outputs().stream()
-                .map(it -> output(engine, it))
-                .toList()));
+        outputsByLease.put(held, outputs(engine, complete.completions().get(index))));
     // This comes first, so that the completions of a key's leases in order can wait together.
     Optional<Outcome> wait = deliveries.announce(complete.id(), flatten(outputsByLease));
     if (wait.isPresent()) {
@@ -117,7 +113,9 @@ record LeaseVerbs(
   }
 
   private static List<Edit.Output> flatten(Map<Leases.Held, List<Edit.Output>> outputsByLease) {
-    return outputsByLease.values().stream().flatMap(List::stream).toList();
+    var all = new ArrayList<Edit.Output>(outputsByLease.size());
+    outputsByLease.values().forEach(all::addAll);
+    return all;
   }
 
   private void requireWayFor(List<Edit.Output> outputs, Engine engine) {
@@ -161,6 +159,15 @@ record LeaseVerbs(
       }
     }
     return List.copyOf(partitions);
+  }
+
+  /** A stream for each of a call's many completions would cost more than its work. */
+  private List<Edit.Output> outputs(Engine engine, Request.Completion completion) {
+    var outputs = new ArrayList<Edit.Output>(completion.outputs().size());
+    for (Tuple tuple : completion.outputs()) {
+      outputs.add(output(engine, tuple));
+    }
+    return outputs;
   }
 
   private Edit.Output output(Engine engine, Tuple tuple) {

@@ -88,17 +88,16 @@ public final class Leases {
   /** After a long run or a pause all may have run out, and one entry cannot hold millions. */
   private static final int MOST_EXPIRED_PER_BATCH = 16_384;
 
+  /** After a restore into fewer partitions, tuples at different keys may share a number. */
+  private static final Comparator<Held> BY_KEY =
+      Comparator.comparingLong((Held held) -> held.spot.high())
+          .thenComparingLong(held -> held.spot.low())
+          .thenComparingInt(held -> held.spot.type());
+
   private final Context context;
 
   /** The leases that end soonest. An entry is three times a lease's row, so it has not all. */
-  private final TreeSet<Held> byEnd =
-      new TreeSet<>(
-          Comparator.comparingLong((Held held) -> held.term.endMillis)
-              .thenComparingLong(Held::row)
-              // After a restore into fewer partitions, tuples at different keys may share a number.
-              .thenComparingLong(held -> held.spot.high())
-              .thenComparingLong(held -> held.spot.low())
-              .thenComparingInt(held -> held.spot.type()));
+  private final TreeSet<Held> byEnd = new TreeSet<>(Leases::compareEnds);
 
   /** No lease that is missing from the index ends before this. */
   private long unindexedMillis = Long.MAX_VALUE;
@@ -123,6 +122,14 @@ public final class Leases {
   Leases(Context context) {
     this.context = context;
     indexAll();
+  }
+
+  /** Written out, since a chain of comparators shares its calls with all others in the process. */
+  private static int compareEnds(Held one, Held other) {
+    if (one.term.endMillis != other.term.endMillis) {
+      return Long.compare(one.term.endMillis, other.term.endMillis);
+    }
+    return one.row != other.row ? Long.compare(one.row, other.row) : BY_KEY.compare(one, other);
   }
 
   private void indexAll() {

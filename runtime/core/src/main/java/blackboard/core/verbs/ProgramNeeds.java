@@ -31,8 +31,11 @@ final class ProgramNeeds {
       case Request.Write it -> schema.whyNoWrite(it.tuples());
       case Request.Append it -> schema.whyNoWrite(it.tuples());
       case Request.Complete it ->
-          schema.whyNoWrite(
-              it.completions().stream().flatMap(each -> each.outputs().stream()).toList());
+          it.completions().stream()
+              .map(each -> schema.whyNoWrite(each.outputs()))
+              .filter(Optional::isPresent)
+              .findFirst()
+              .orElse(Optional.empty());
       default -> Optional.empty();
     };
   }

@@ -53,7 +53,9 @@ class StoreTest {
     }
   }
 
-  /** Such searches start from a {@link Finger}, whose page may have split, joined or been shared. */
+  /**
+   * Such searches start from a {@link Finger}, whose page may have split, joined or been shared.
+   */
   @Test
   void searchesNearTheLastOneAgreeWithASortedMap() {
     for (int seed = 0; seed < 20; seed++) {
@@ -74,8 +76,12 @@ class StoreTest {
           store.scanAt(0, high, place.low, 0, row -> atKey.add(row.row()));
           assertThat(atKey)
               .isEqualTo(
-                  model.subMap(new Place(0, high, place.low, 0), new Place(0, high, place.low, 99))
-                      .keySet().stream().map(Place::row).toList());
+                  model
+                      .subMap(new Place(0, high, place.low, 0), new Place(0, high, place.low, 99))
+                      .keySet()
+                      .stream()
+                      .map(Place::row)
+                      .toList());
         }
         assertThat(rows(before)).isEqualTo(modelBefore);
         assertThat(rows(store)).isEqualTo(rows(model));
