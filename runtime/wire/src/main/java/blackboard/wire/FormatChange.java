@@ -47,6 +47,9 @@ public enum FormatChange {
   /** A partition that has worked ahead says what it has accepted, and so spares a run a round. */
   REPORTS_BEFORE_SEALS(8),
 
+  /** In a large cluster, idle links beat seconds apart, and nodes pass their doubts on. */
+  QUIET_LINKS(8),
+
   /** A backup says whether its space was protected. */
   PROTECTED_COPIES(8),
 

@@ -10,6 +10,8 @@ import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.PeerMessage;
 import blackboard.core.mesh.Peers;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.control.Incarnation;
@@ -23,22 +25,82 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link between two nodes that share no group. */
 class IdleBeatsTest {
+  private static final PeerMessage KNOCK = new PeerMessage.Knock(false, false);
+
   private final World world = World.of(3, _ -> {});
   private boolean isLargeCluster = true;
   private long heapBytes = 1L << 30;
+  private FormatLevel level = FormatLevel.NEWEST;
   private int otherLinks;
   private boolean isSecondNeeded;
 
   @Test
-  void anIdleLinkBeatsSlowly() {
+  void anIdleLinkBeatsSlowlyUntilTheUpgradeIsFinalized() {
+    level = FormatLevel.FLOOR;
     Links _ = link();
     long before = world.network().frameCount();
     world.timeline().runFor(6 * SECONDS);
     assertThat(world.network().frameCount() - before).isBetween(28L, 32L);
   }
 
+  @Test
+  void thenItFallsQuiet() {
+    Links links = link();
+    world.timeline().runFor(5 * SECONDS);
+    long before = world.network().frameCount();
+    assertThat(world.timeline().runUntil(() -> !links.isLively(2), 15 * SECONDS)).isFalse();
+    assertThat(world.network().frameCount() - before).isBetween(4L, 8L);
+  }
+
+  @Test
+  void noMixOfFramesMakesALivingPeerSeemLate() {
+    Links links = link();
+    for (int i = 0; i < 1000; i++) {
+      links.send(2, world.dice().chance(0.1) ? new PeerMessage.Reconnected() : KNOCK);
+      long pauseNanos = world.dice().spread(MILLIS, 8 * SECONDS);
+      assertThat(world.timeline().runUntil(() -> !links.isLively(2), pauseNanos)).isFalse();
+    }
+  }
+
+  @Test
+  void aQuietPeerThatDiesIsDoubtedSoonAfterAnyFrame() {
+    Links links = link();
+    world.timeline().runFor(7 * SECONDS);
+    Runnable _ = world.network().cut(List.of(SimNode.addressOf(2)), List.of(SimNode.addressOf(1)));
+    links.send(2, KNOCK);
+    assertThat(world.timeline().runUntil(() -> !links.isLively(2), 250 * MILLIS)).isTrue();
+  }
+
+  @Test
+  void aQuietPeerIsGivenUpSoonOnceAGroupNeedsIt() {
+    Links links = link();
+    world.timeline().runFor(4 * SECONDS);
+    Runnable _ = world.network().cut(List.of(SimNode.addressOf(2)), List.of(SimNode.addressOf(1)));
+    isSecondNeeded = true;
+    assertThat(world.timeline().runUntil(() -> !links.reachable(2), 1250 * MILLIS)).isTrue();
+  }
+
+  @Test
+  void anothersDoubtCountsOnlyUntilThePeerHasAnswered() {
+    Links links = link();
+    world.timeline().runFor(5 * SECONDS);
+    links.doubt(2);
+    assertThat(links.isLively(2)).isFalse();
+    assertThat(world.timeline().runUntil(() -> links.isLively(2), 20 * MILLIS)).isTrue();
+  }
+
+  @Test
+  void aQuietLinkThatLosesLargeFramesIsGivenUpForGood() {
+    Links links = link();
+    world.timeline().runFor(5 * SECONDS);
+    Runnable _ = world.network().narrow(SimNode.addressOf(1), SimNode.addressOf(2));
+    links.send(2, new PeerMessage.Post(Group.CONTROL, Group.CONTROL, 1, 0, 0, new byte[10_000]));
+    world.timeline().runFor(5 * SECONDS);
+    assertThat(world.timeline().runUntil(() -> links.reachable(2), 30 * SECONDS)).isFalse();
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {0, 150, 300, 450})
+  @ValueSource(ints = {0, 150, 300, 450, 4000, 5000, 6000})
   void aPeerThatIsSentAFrameIsSoonDoubtedOnlyIfItIsSilent(int idleMillis) {
     Links links = link();
     world.timeline().runFor(idleMillis * MILLIS);
@@ -91,7 +153,7 @@ class IdleBeatsTest {
     return first.links;
   }
 
-  private record Cluster(int self, boolean isLargeCluster) implements Peers {
+  private record Cluster(int self, boolean isLargeCluster, FormatLevel level) implements Peers {
     @Override
     public Incarnation incarnation() {
       return new Incarnation(self, 0, SimNode.addressOf(self), List.of(), 0);
@@ -126,7 +188,7 @@ class IdleBeatsTest {
               new Loop(process),
               world.dice(),
               Limits.forHeap(heapBytes),
-              new Cluster(id, isLargeCluster),
+              new Cluster(id, isLargeCluster, level),
               this);
     }
 

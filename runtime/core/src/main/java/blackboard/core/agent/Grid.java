@@ -2,8 +2,10 @@ package blackboard.core.agent;
 
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a node's links few when its partitions talk to all others. The members stand in rows by
@@ -11,6 +13,9 @@ import java.util.stream.IntStream;
  * nodes need 62 links each in place of 999, and what shares a link shares frames and system calls.
  */
 final class Grid {
+  /** Multiples of this lie evenly among the integers, and neighbours far apart. */
+  private static final int GOLDEN_RATIO = 0x9E3779B9;
+
   private final ClusterMap map;
   private final int ownSlot;
   private final int width;
@@ -32,13 +37,33 @@ final class Grid {
 
   /** The other nodes in this one's row and column. */
   List<Integer> rowAndColumn() {
-    int column = ownSlot % width;
-    return IntStream.concat(
-            IntStream.range(ownSlot - column, ownSlot - column + width),
-            IntStream.iterate(column, slot -> slot < bySlot.length, slot -> slot + width))
-        .filter(slot -> slot != ownSlot && bySlot[slot] != 0)
-        .mapToObj(slot -> bySlot[slot])
+    return nodesIn(IntStream.concat(row(), column())).toList();
+  }
+
+  /** See {@link blackboard.core.mesh.Peers#lineWith}. */
+  List<Integer> lineWith(int node) {
+    int slot = map.member(node).map(Member::slot).orElse(-1);
+    if (slot < 0 || (slot / width != ownSlot / width && slot % width != ownSlot % width)) {
+      return List.of();
+    }
+    return nodesIn(slot / width == ownSlot / width ? row() : column())
+        .sorted(Comparator.comparingInt(id -> id * GOLDEN_RATIO))
         .toList();
+  }
+
+  private IntStream row() {
+    int first = ownSlot - ownSlot % width;
+    return IntStream.range(first, first + width);
+  }
+
+  private IntStream column() {
+    return IntStream.iterate(ownSlot % width, slot -> slot < bySlot.length, slot -> slot + width);
+  }
+
+  private Stream<Integer> nodesIn(IntStream slots) {
+    return slots
+        .filter(slot -> slot != ownSlot && bySlot[slot] != 0)
+        .mapToObj(slot -> bySlot[slot]);
   }
 
   /** The nodes that are up at the corners between this one and another, own row first. */

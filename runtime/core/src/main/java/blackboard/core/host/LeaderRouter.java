@@ -25,6 +25,20 @@ final class LeaderRouter {
   private static final int MAX_HOPS = 3;
   private static final int MAX_HINTS = 1 << 16;
 
+  /**
+   * A post's first step, the best first. A relay that limps is still quicker than a handshake, and
+   * one that has just started has yet to shake hands with the nodes beyond it.
+   */
+  private enum Hop {
+    SOUND_RELAY,
+    DIRECT,
+    LIMPING_RELAY,
+    NEW_RELAY,
+    NEW_LIMPING_RELAY,
+    DIAL_TO_RELAY,
+    DIRECT_DIAL
+  }
+
   private final int self;
   private final Owner owner;
   private final Links links;
@@ -152,33 +166,27 @@ final class LeaderRouter {
     }
   }
 
-  /**
-   * The best relay to a node, or else the node itself. A relay that limps is still quicker than a
-   * handshake, which is left to {@link Shortcuts}.
-   */
+  /** The best relay to a node, or else the node itself. */
   private int firstHop(int node) {
-    int relay = bestRelay(node, it -> !links.vitalsOf(it).limps());
-    if (links.isOpen(relay)) {
-      return relay;
-    }
-    if (relay == 0 && links.isOpen(node)) {
-      return node;
-    }
-    int open = bestRelay(node, links::isOpen);
-    return open != 0 ? open : relay != 0 ? relay : node;
-  }
-
-  private int bestRelay(int node, IntPredicate isFit) {
-    int chosen = 0;
+    int chosen = node;
+    Hop best = links.isOpen(node) && links.isLively(node) ? Hop.DIRECT : Hop.DIRECT_DIAL;
     for (int relay : owner.relays(node)) {
-      if (isFit.test(relay)
-          && links.isLively(relay)
-          && !isStopping.test(relay)
-          && (chosen == 0 || (!links.isOpen(chosen) && links.isOpen(relay)))) {
+      if (links.isLively(relay) && !isStopping.test(relay) && hopTo(relay).compareTo(best) < 0) {
         chosen = relay;
+        best = hopTo(relay);
       }
     }
     return chosen;
+  }
+
+  private Hop hopTo(int relay) {
+    boolean limps = links.vitalsOf(relay).limps();
+    if (links.isSeasoned(relay)) {
+      return limps ? Hop.LIMPING_RELAY : Hop.SOUND_RELAY;
+    } else if (links.isOpen(relay)) {
+      return limps ? Hop.NEW_LIMPING_RELAY : Hop.NEW_RELAY;
+    }
+    return Hop.DIAL_TO_RELAY;
   }
 
   /** How many posts have come from other nodes. */

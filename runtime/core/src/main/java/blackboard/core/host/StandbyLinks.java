@@ -54,7 +54,10 @@ final class StandbyLinks {
     sinceTurnMillis = 0;
     turn++;
     // Each pair has its own turn, so that a newcomer is not dialled by all its neighbours at once.
-    knock(wanted().filter(node -> (turn + self + node + node / TURNS) % TURNS == 0));
+    knock(
+        wanted()
+            .filter(node -> (turn + self + node + node / TURNS) % TURNS == 0)
+            .filter(node -> !links.outlastsATurn(node)));
     if (hurries) {
       hurries = false;
       knock(untried().limit(HURRIED_LINKS_PER_TURN));

@@ -27,6 +27,24 @@ public final class HostTimings {
    */
   public static final int IDLE_BEAT_MILLIS = 400;
 
+  /** Such a link falls quiet this long after it last carried something urgent. */
+  public static final int URGED_MILLIS = 3000;
+
+  /**
+   * A node's quiet links to its row beat in turn, this far apart, and so do those to its column.
+   * Whoever misses a beat tells the others.
+   */
+  public static final int QUIET_TURN_MILLIS = 300;
+
+  /** The beat on any other quiet link. */
+  public static final int QUIET_BEAT_MILLIS = 5000;
+
+  /**
+   * A quiet link that carries only posts beats this often, as in a wide mesh: a new leader
+   * announces itself.
+   */
+  public static final int UNHURRIED_BEAT_MILLIS = 800;
+
   /**
    * The beat of small heaps in a large cluster, which share a machine by the hundred and get few
    * turns.
@@ -186,6 +204,9 @@ public final class HostTimings {
     require(
         OVERLOADED_PATIENCE_MILLIS + CLOSING_MILLIS < IDLE_LINK_MILLIS / 2,
         "a dead link fails before it is taken for idle");
+    require(
+        5 * IDLE_BEAT_MILLIS < URGED_MILLIS,
+        "a link that stops delivering fails before it is quiet");
     require(LEADER_TICK_MILLIS < HANDOVER_MILLIS, "a leader's waits last several ticks");
   }
 

@@ -25,6 +25,10 @@ final class Delivery {
 
   private final LinkStalls pauses = new LinkStalls();
   private long sentFrames;
+
+  /** The count of frames up to the last urgent one. */
+  private long urgentFrames;
+
   private long readFrames;
   private long readBytes;
   private int stalledMillis;
@@ -77,7 +81,16 @@ final class Delivery {
     return hasFailed && sentFrames == 0;
   }
 
+  boolean awaitsReceipt() {
+    return readFrames < sentFrames;
+  }
+
+  boolean awaitsUrgentReceipt() {
+    return readFrames < urgentFrames;
+  }
+
   void beginConnection() {
+    urgentFrames = 0;
     sentFrames = 0;
     readFrames = 0;
     readBytes = 0;
@@ -87,6 +100,11 @@ final class Delivery {
 
   void frameSent() {
     sentFrames++;
+  }
+
+  /** Marks the last frame as urgent. */
+  void urge() {
+    urgentFrames = sentFrames;
   }
 
   void tick(int millis) {

@@ -32,6 +32,7 @@ public sealed interface Handshake {
    *     hears its followers and is not heard would otherwise keep its callers waiting.
    * @param full why the sender has no room for more tuples, or empty
    * @param echoNanos when the receiver's last beat was sent, plus the time since it arrived; or 0
+   * @param isQuiet whether a frame will bring the next forward; see {@link BeatPlan}
    */
   record Beat(
       long session,
@@ -40,7 +41,8 @@ public sealed interface Handshake {
       String full,
       long sentNanos,
       long echoNanos,
-      Vitals vitals)
+      Vitals vitals,
+      @Since(8) boolean isQuiet)
       implements Handshake {}
 
   /**
@@ -53,7 +55,10 @@ public sealed interface Handshake {
   @Since(5)
   record Receipt(Beat beat, long frames, long bytes, boolean pushesBack) implements Handshake {}
 
-  /** A large frame from the node that connects, which shows that such frames pass. */
+  /**
+   * A frame from the node that connects, which is answered with a beat at once. A large one shows
+   * that such frames pass.
+   */
   @Since(5)
   record Proof(byte[] padding) implements Handshake {}
 

@@ -48,6 +48,7 @@ final class Link implements Network.Receiver {
   private final Links links;
   private final Limits limits;
   private final Rhythm rhythm;
+  private final BeatPlan plan;
   private final Hiccups hiccups = new Hiccups();
   private final Delivery delivery = new Delivery();
   private final PeerFrame batch = new PeerFrame();
@@ -88,15 +89,18 @@ final class Link implements Network.Receiver {
   private long sinceHeardMillis;
 
   private int idleMillis;
-  private int sinceBeatMillis;
-  private boolean hasReadSinceBeat;
-  private long bytesAtBeat;
   private long largestFrameBytes;
   private String full = "";
 
-  // The time to the next beat, as each side last promised it.
-  private int sentPromiseMillis;
+  /** The time from the peer's last beat to its next. */
   private int heardPromiseMillis;
+
+  private boolean isPeerQuiet;
+
+  /** Whether another node has missed a beat of the peer's since this one last heard it. */
+  private boolean isDoubted;
+
+  private boolean hasSpreadDoubt;
 
   /** The peer's clock less this node's, as its last beat made it seem; 0 before the first. */
   private long peerAheadNanos;
@@ -111,6 +115,7 @@ final class Link implements Network.Receiver {
     this.links = links;
     this.limits = limits;
     this.rhythm = rhythm;
+    plan = new BeatPlan(node, links, rhythm);
   }
 
   boolean isGivenUp() {
@@ -121,11 +126,35 @@ final class Link implements Network.Receiver {
     return outbound != null && welcomed && !down;
   }
 
+  /** Whether it has been open for so long that the peer's standby links will be too. */
+  boolean isSeasoned() {
+    return isOpen() && links.nanos() - dialledNanos > HostTimings.STANDBY_KNOCK_MILLIS * 1_000_000L;
+  }
+
   /** Whether its beat is late, though perhaps not yet late enough to give it up. */
   boolean isOverdue() {
-    return silentMillis
-        > heardPromiseMillis
-            + Math.max(HostTimings.OVERDUE_BEATS * rhythm.beatMillis(), hiccups.longestMillis());
+    int slackMillis =
+        Math.max(HostTimings.OVERDUE_BEATS * rhythm.beatMillis(), hiccups.longestMillis());
+    return isDoubted || silentMillis > heardPromiseMillis + slackMillis;
+  }
+
+  boolean isPeerQuiet() {
+    return isPeerQuiet;
+  }
+
+  /** A quiet peer counts as overdue until it has answered. */
+  void doubt() {
+    hasSpreadDoubt = true;
+    if (isPeerQuiet && !isDoubted) {
+      isDoubted = true;
+      askForBeat();
+    }
+  }
+
+  private void askForBeat() {
+    if (outbound != null && isOpen()) {
+      transmit(outbound, true, new Proof(new byte[0]).frame());
+    }
   }
 
   Optional<BadLink> fault() {
@@ -151,7 +180,7 @@ final class Link implements Network.Receiver {
   /** Sends a large frame, so that the link fails now if it cannot carry one. */
   void tryLargeFrame() {
     if (outbound != null && welcomed && !down && !delivery.isPaused()) {
-      transmit(outbound, new Proof(new byte[Delivery.TRIAL_BYTES]).frame());
+      transmit(outbound, true, new Proof(new byte[Delivery.TRIAL_BYTES]).frame());
     }
   }
 
@@ -204,7 +233,7 @@ final class Link implements Network.Receiver {
     }
     largestFrameBytes = Math.max(largestFrameBytes, batch.sizeBytes());
     if (batch.sizeBytes() >= FRAME_BYTES && outbound != null) {
-      transmit(outbound, batch.take());
+      transmit(outbound, batch.isUrgent(), batch.take());
     }
   }
 
@@ -227,37 +256,49 @@ final class Link implements Network.Receiver {
     }
     mustOpen = false;
     if (batch.sizeBytes() > 0 && outbound != null) {
-      transmit(outbound, batch.take());
+      transmit(outbound, batch.isUrgent(), batch.take());
     }
   }
 
-  private void transmit(Connection connection, byte[]... frame) {
+  private void transmit(Connection connection, boolean isUrgent, byte[]... frame) {
     connection.send(frame);
     delivery.frameSent();
-    if (heardPromiseMillis == HostTimings.IDLE_BEAT_MILLIS && rhythm.beatsOnDemand()) {
-      expectBeatSooner();
+    if (isUrgent) {
+      delivery.urge();
+    }
+    if (isPeerQuiet) {
+      expectQuietPeer();
+    } else if (heardPromiseMillis == HostTimings.IDLE_BEAT_MILLIS && rhythm.beatsOnDemand()) {
+      expectBeatSooner(HostTimings.LOOSE_BEAT_MILLIS);
     }
   }
 
-  /** The peer will beat at its next tick, or one loose beat after its last if that is later. */
-  private void expectBeatSooner() {
+  private void expectQuietPeer() {
+    int gapMillis =
+        delivery.awaitsUrgentReceipt()
+            ? HostTimings.LOOSE_BEAT_MILLIS
+            : HostTimings.UNHURRIED_BEAT_MILLIS;
+    if (heardPromiseMillis > Math.max(gapMillis, rhythm.beatMillis())) {
+      expectBeatSooner(gapMillis);
+    }
+  }
+
+  /** The peer will beat at its next tick, or so long after its last beat if that is later. */
+  private void expectBeatSooner(int gapMillis) {
     int lateMillis = Math.max(0, silentMillis + rhythm.beatMillis() - heardPromiseMillis);
-    heardPromiseMillis = Math.max(HostTimings.LOOSE_BEAT_MILLIS, rhythm.beatMillis());
+    heardPromiseMillis = Math.max(gapMillis, rhythm.beatMillis());
     silentMillis = Math.min(silentMillis, heardPromiseMillis - rhythm.beatMillis()) + lateMillis;
   }
 
-  /** Whether the peer may have sent something since this node's last beat. */
-  private boolean isBeatAwaited() {
-    return inbound != null
-        && sentPromiseMillis <= HostTimings.IDLE_BEAT_MILLIS
-        && (hasReadSinceBeat || inbound.receivedBytes() != bytesAtBeat || !inbound.isReading())
-        && rhythm.beatsOnDemand();
+  /** Counts a frame from the peer, for the next beat to confirm. */
+  void frameRead(Connection from) {
+    inboundFrames++;
+    plan.frameRead(from);
   }
 
-  /** Counts a frame from the peer, for the next beat to confirm. */
-  void frameRead() {
-    inboundFrames++;
-    hasReadSinceBeat = true;
+  /** The peer needs this node's beats for a while. */
+  void urge() {
+    plan.urge();
   }
 
   long heardSince() {
@@ -319,7 +360,8 @@ final class Link implements Network.Receiver {
     inboundFrames = 0;
     peerAheadNanos = restarted ? 0 : peerAheadNanos;
     deaf = false;
-    sendBeat(rhythm.beatMillis());
+    plan.planFirst();
+    sendPlannedBeat();
     peer = hello.from();
     session = hello.session();
     idleMillis = 0;
@@ -354,20 +396,26 @@ final class Link implements Network.Receiver {
     delivery.tick(millis);
     lostBeats.tick(millis);
     falseAlarms.tick(millis);
-    sinceBeatMillis += millis;
-    // A tick that has just become longer must not break the last promise.
-    int waitedMillis = sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
-    if (waitedMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
-      int nextMillis = links.beatMillis(node);
-      if (waitedMillis >= Math.min(sentPromiseMillis, nextMillis) || isBeatAwaited()) {
-        sendBeat(nextMillis);
-      }
+    if (deaf || delivery.hasFailed()) {
+      plan.urge();
+    }
+    if (plan.tick(millis, inbound)) {
+      sendPlannedBeat();
     }
     if (outbound == null) {
       return;
     }
     // Patience has already shrunk with a tick that has just become shorter.
     silentMillis += Math.min(millis, rhythm.beatMillis());
+    if (welcomed && !hasSpreadDoubt && isOverdue()) {
+      hasSpreadDoubt = links.spreadDoubt(node);
+    }
+    if (isPeerQuiet
+        && !delivery.awaitsUrgentReceipt()
+        && silentMillis % HostTimings.LOOSE_BEAT_MILLIS < millis
+        && links.needs(node)) {
+      askForBeat();
+    }
     if (silentMillis > rhythm.closingMillis(patienceMillis())) {
       closeInbound();
       fail("it has stopped answering");
@@ -382,30 +430,40 @@ final class Link implements Network.Receiver {
   private int patienceMillis() {
     // To find out costs a look at every replica, and it matters only once the beat is late.
     boolean isNeeded =
-        silentMillis > heardPromiseMillis && links.beatMillis(node) == rhythm.beatMillis();
-    return rhythm.patienceMillis(node, heardPromiseMillis, hiccups, isNeeded);
+        silentMillis > heardPromiseMillis
+            && (links.needs(node) || links.beatMillis(node) == rhythm.beatMillis());
+    // A quiet peer's long promise counts only once.
+    int restMillis =
+        isPeerQuiet ? Math.max(0, heardPromiseMillis - HostTimings.IDLE_BEAT_MILLIS) : 0;
+    return restMillis
+        + rhythm.patienceMillis(node, heardPromiseMillis - restMillis, hiccups, isNeeded);
   }
 
   private void setDeaf(boolean nowDeaf) {
     if (deaf != nowDeaf) {
       deaf = nowDeaf;
+      plan.urge();
       sendBeat();
     }
   }
 
   /** Beats out of turn, to bring news. */
   void sendBeat() {
-    sendBeat(sentPromiseMillis);
+    plan.planOutOfTurn();
+    sendPlannedBeat();
   }
 
-  private void sendBeat(int nextMillis) {
-    sentPromiseMillis = nextMillis;
-    sinceBeatMillis = 0;
+  void sendBeatIfQuiet() {
+    if (plan.isQuiet()) {
+      sendBeat();
+    }
+  }
+
+  private void sendPlannedBeat() {
+    plan.sent(inbound);
     if (inbound != null) {
-      hasReadSinceBeat = false;
-      bytesAtBeat = inbound.receivedBytes();
       long echoNanos = peerAheadNanos == 0 ? 0 : links.nanos() + peerAheadNanos;
-      Beat beat = links.beat(nextMillis, deaf || delivery.hasFailed(), echoNanos);
+      Beat beat = links.beat(plan, deaf || delivery.hasFailed(), echoNanos);
       inbound.send(links.frameOf(beat, inboundFrames, inbound));
     }
   }
@@ -474,9 +532,13 @@ final class Link implements Network.Receiver {
       fail(Delivery.FAILURE);
     } else {
       if (delivery.owesProof() && !(delivery.isResting() && links.canDoWithout(node))) {
-        transmit(on, new Proof(new byte[Delivery.PROOF_BYTES]).frame());
+        transmit(on, true, new Proof(new byte[Delivery.PROOF_BYTES]).frame());
       }
       heard(receipt.beat());
+      if (isPeerQuiet && delivery.awaitsReceipt()) {
+        // The frame and the beat have crossed.
+        expectQuietPeer();
+      }
       if (delivery.isPaused() && !delivery.hasFailed()) {
         links.tryLargeFrames();
       }
@@ -499,6 +561,9 @@ final class Link implements Network.Receiver {
     silentMillis = 0;
     sinceHeardMillis = 0;
     heardPromiseMillis = Math.clamp(beat.nextMillis(), 1, HostTimings.IDLE_LINK_MILLIS);
+    isPeerQuiet = beat.isQuiet();
+    isDoubted = false;
+    hasSpreadDoubt = false;
     peerAheadNanos = beat.sentNanos() - links.nanos();
     vitals = beat.vitals();
     if (beat.echoNanos() != 0) {
@@ -514,6 +579,7 @@ final class Link implements Network.Receiver {
       links.roomChanged();
     }
     if (beat.deaf()) {
+      plan.urge();
       goDown("it does not hear this node");
     } else if ((!welcomed || down || givenUp) && !delivery.hasFailed()) {
       if (noted) {
@@ -557,6 +623,8 @@ final class Link implements Network.Receiver {
       return;
     }
     welcomed = false;
+    isPeerQuiet = false;
+    isDoubted = false;
     // TLS starts slowly.
     heardPromiseMillis = Math.max(rhythm.beatMillis(), HostTimings.LOOSE_BEAT_MILLIS);
     silentMillis = 0;

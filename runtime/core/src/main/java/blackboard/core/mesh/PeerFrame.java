@@ -35,12 +35,18 @@ final class PeerFrame {
   private Output head = new Output();
   private final List<byte[]> large = new ArrayList<>();
   private long largeBytes;
+  private boolean isUrgent;
+
+  boolean isUrgent() {
+    return isUrgent;
+  }
 
   long sizeBytes() {
     return head.size() + largeBytes;
   }
 
   void add(PeerMessage message) {
+    isUrgent |= message.isUrgent();
     if (head.size() == 0) {
       head.fixedInt(0);
     }
@@ -80,6 +86,7 @@ final class PeerFrame {
     head.reset();
     large.clear();
     largeBytes = 0;
+    isUrgent = false;
   }
 
   static List<PeerMessage> read(ByteBuffer frame) {

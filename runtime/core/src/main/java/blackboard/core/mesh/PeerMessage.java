@@ -8,6 +8,16 @@ import blackboard.wire.codec.Since;
 
 /** What one node says to another. */
 public sealed interface PeerMessage {
+  /** Whether its sender needs to know soon if it does not arrive; see {@link BeatPlan}. */
+  default boolean isUrgent() {
+    return !(this instanceof Post
+        || this instanceof Hint
+        || this instanceof Knock
+        || this instanceof Invitation
+        || this instanceof Doubt
+        || this instanceof Enveloped(Envelope.Answer _));
+  }
+
   /** From one replica of a group to another. */
   record ForReplica(Group group, Message message) implements PeerMessage {}
 
@@ -66,4 +76,8 @@ public sealed interface PeerMessage {
   /** This node, which sent it by a relay, would like to be dialled. */
   @Since(8)
   record Invitation(int node) implements PeerMessage {}
+
+  /** The sender has missed a beat of this node, whose row or column it shares with the receiver. */
+  @Since(8)
+  record Doubt(int node) implements PeerMessage {}
 }

@@ -77,6 +77,14 @@ public interface Peers {
     return List.of();
   }
 
+  /**
+   * The others that are up in the row or column which this node shares with one, if any. Nodes that
+   * joined together are far apart in the list, since they may die together.
+   */
+  default List<Integer> lineWith(int node) {
+    return List.of();
+  }
+
   /** Why the node has no room for more tuples, in words for a user, or empty if it has. */
   default Optional<String> full() {
     return Optional.empty();

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeliveryTest {
   private static final int BEAT_MILLIS = 50;
   private static final int PATIENCE_MILLIS = 250;
-  private static final Beat BEAT = new Beat(1, BEAT_MILLIS, false, "", 0, 0, Vitals.UNKNOWN);
+  private static final Beat BEAT = new Beat(1, BEAT_MILLIS, false, "", 0, 0, Vitals.UNKNOWN, false);
 
   private final Delivery delivery = new Delivery();
 

@@ -1,0 +1,63 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.limits.HostTimings;
+import blackboard.core.limits.Tuning;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** In a large cluster, the links to relays cost little while they wait. */
+class QuietLinksTest {
+  private static final int NODES = 64;
+
+  private final Script script =
+      new Script(3, NODES, 12, new Pyramid(), new Tuning(1000, 30_000, 3_600_000, 5000, 3, 8));
+
+  @Test
+  void aNodeWithoutReplicasSendsFewFrames() {
+    String spare = SimNode.addressOf(spareAmongOpenLinks().id());
+    var frames = new AtomicInteger();
+    script.world.network().tap((from, _, _) -> frames.addAndGet(from.equals(spare) ? 1 : 0));
+
+    script.runFor(10 * SECONDS);
+
+    // With 14 links that beat every 400 ms, and one every 50, it was 560.
+    assertThat(frames.get()).isLessThan(130);
+  }
+
+  @Test
+  void allOfADeadRelaysNeighboursSoonAskAfterIt() {
+    SimNode dead = spareAmongOpenLinks();
+    dead.cutPower();
+    Set<String> askers = new HashSet<>();
+    script
+        .world
+        .network()
+        .tap((from, to, frame) -> {
+          if (to.equals(SimNode.addressOf(dead.id())) && frame.remaining() < 16) {
+            askers.add(from);
+          }
+        });
+
+    script.runFor((HostTimings.QUIET_TURN_MILLIS + 400) * MILLIS);
+
+    // The first in its row and the first in its column to miss a beat need not ask.
+    assertThat(askers.size()).isGreaterThanOrEqualTo(10);
+  }
+
+  private SimNode spareAmongOpenLinks() {
+    long[] _ = new SteadyWrites(script).freshnessMillis(5 * SECONDS);
+    script.runFor(HostTimings.STANDBY_KNOCK_MILLIS * MILLIS);
+    Set<Integer> holders = new HashSet<>();
+    script.cluster.map().orElseThrow().forEachGroup((_, at) -> holders.addAll(at.replicas()));
+    return script.cluster.nodes().reversed().stream()
+        .filter(node -> !holders.contains(node.id()))
+        .findFirst()
+        .orElseThrow();
+  }
+}
