@@ -19,7 +19,7 @@ A place in a tuple of its own would have needed an order between two bags. For i
 
 There is still one side road for each pair of ids. If two profiles give them to different roads, as in the middle of a renumbering, a row means that of the first profile, and replaces the other's traffic.
 
-An incident loses an edge once the car's map has its ids elsewhere, minutes before the truck's does. I first let it go for all, because leaving it listed would have meant teaching `StrayEdges`, the repair after a loss and every later release that a listed edge may be another map's. `FormerEdges` keeps it where only copiers look, so it can close no road of the car's. An incident that comes in the last seconds before the switch gets its row just after it.
+An incident loses an edge once the car's map has its ids elsewhere, minutes before the truck's does. I first let it go for all, because leaving it listed would have meant teaching `StrayEdges`, the repair after a loss and every later release that a listed edge may be another map's. `FormerEdges` keeps it where only copiers look, so it can close no road of the car's. An incident that comes in the last seconds before the switch gets its row just after it, and [until then copiers look in the old map](bugs/late-incident-misses-truck.md).
 
 ## Who forgets a road that no map has?
 
@@ -31,7 +31,7 @@ Its traffic must go, since no row could lift it, and it would return with the ro
 | A task that names every profile's map | A loader records a map before it switches, so the record is right on both sides of the switch, and fences nothing there. |
 | **The loader, with a task that spares any road written since its look** | Traffic of a road that no map has is invisible, and only a load can bring it back. So it is enough that each command first forgets what the last has left, and services need not. |
 
-The `Round` row says that this is owed. While it stands, the car's lost roads are all kept, which also saves one that only cars had before and only trucks have after. I first let the next command continue an unfinished round, to save that road even after a crash. But then a release that went back to the old map revived closures that the feed had been unable to lift. So after a crash that road is a leftover, as it was.
+The `Round` row says that this is owed. While it stands, the car's lost roads are all kept, which also saves one that only cars had before and only trucks have after. I first let the next command continue an unfinished round, to save that road even after a crash. But then a release that went back to the old map revived closures that the feed had been unable to lift. So at first a crash made that road a leftover, [which lost closures](bugs/rerun-release-loses-closure.md). Now the feed can lift them, and the round goes on.
 
 I had taken a missing space for a removed profile, as 0.7.0 did. [A tester's restore](bugs/restore-order-loses-truck-closure.md) showed otherwise.
 

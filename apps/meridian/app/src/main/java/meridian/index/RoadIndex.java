@@ -1,5 +1,7 @@
 package meridian.index;
 
+import meridian.rules.SideReview;
+import meridian.rules.Unreported;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -119,7 +121,9 @@ public final class RoadIndex {
           SidePlace.class,
           LastPlaces.class,
           FormerEdges.class,
+          Unreported.class,
           SideMove.SideState.class,
+          SideReview.Round.class,
           FeedCopy.Copied.class);
 
   private final Tables tables;

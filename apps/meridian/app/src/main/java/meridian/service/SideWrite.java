@@ -1,5 +1,8 @@
 package meridian.service;
 
+import meridian.rules.SideRoad;
+import meridian.rules.SideReview;
+import meridian.index.traffic.TrafficRows.Told;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -139,24 +142,23 @@ record SideWrite(
   private CompletableFuture<List<Taken>> find(
       List<Member> members, IntPredicate wanted, IntPredicate isRejected, long map) {
     return Profiles.all(
-            members.stream().map(it -> it.judge(call, index -> taken(index, wanted))).toList())
+            members.stream().map(it -> it.judge(call, index -> told(index, wanted))).toList())
         .thenComposeAsync(
             found -> car.mirror().latest().compute(view -> lacking(view, map, found, isRejected)),
             Traffic.isLarge(call) ? Thread::startVirtualThread : call.executor());
   }
 
-  private List<Taken> taken(RoadIndex index, IntPredicate wanted) {
-    List<Taken> taken = new ArrayList<>();
-    var _ = reader.apply(index, index.rows(wanted).telling(taken::add));
-    return taken;
+  private Told told(RoadIndex index, IntPredicate wanted) {
+    var told = new Told();
+    var _ = reader.apply(index, index.rows(wanted).telling(told));
+    return told;
   }
 
   private List<Taken> lacking(
-      MirrorView view, long map, List<List<Taken>> found, IntPredicate isRejected) {
+      MirrorView view, long map, List<Told> found, IntPredicate isRejected) {
     MapRoads cars = MapRoads.of(view, map);
     Map<Ends, RoadPlace> first = new HashMap<>();
-    return found.stream()
-        .flatMap(List::stream)
+    return Stream.concat(found.stream().flatMap(it -> it.taken().stream()), betweenMaps(view, found))
         .filter(it -> isRejected.test(it.row()) || !hasRoad(cars, it))
         // Two profiles' maps may give the same ids to different roads, while they are released.
         .filter(it ->
@@ -166,6 +168,20 @@ record SideWrite(
         .distinct()
         .sorted(Comparator.comparingInt(Taken::row))
         .toList();
+  }
+
+  /**
+   * A road that no map has may keep its traffic for a map that is still to come. A feed must be
+   * able to change that meanwhile, or the road would return with a closure that has ended.
+   */
+  private static Stream<Taken> betweenMaps(MirrorView view, List<Told> found) {
+    if (view.get(SideReview.Round.class, SideRoad.KEY) == null) return Stream.empty();
+    var inSomeMap = new BitSet();
+    found.forEach(told -> told.taken().forEach(it -> inSomeMap.set(it.row())));
+    return found.getFirst().missed().stream()
+        .filter(it -> !inSomeMap.get(it.row()))
+        .flatMap(it ->
+            PlacedRoad.placeWithTraffic(view, it.from(), it.to()).map(it::takenAt).stream());
   }
 
   /** Ids that a row gives mean the car's road if it has one. Those of a way come from a map. */

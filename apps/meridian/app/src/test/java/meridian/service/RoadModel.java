@@ -45,7 +45,7 @@ final class RoadModel {
   /** Returns whether the row is accepted. */
   boolean row(int number, String word, boolean add) {
     Road cars = car.named(number);
-    Optional<Road> meant = meant(number);
+    Optional<Road> meant = meant(number).or(() -> keptForALaterMap(number));
     meant.ifPresent(road -> set(road, states.getOrDefault(road, State.FREE).after(word)));
     boolean reaches = add || (meant.equals(Optional.of(cars)) && added.containsKey(cars));
     if (reaches && car.road(number, CARS).isEmpty()) {
@@ -53,6 +53,10 @@ final class RoadModel {
       added.values().removeIf(it -> it.weight == 0);
     }
     return add || meant.isPresent();
+  }
+
+  private Optional<Road> keptForALaterMap(int number) {
+    return states.keySet().stream().filter(it -> it.number() == number).findAny();
   }
 
   /** Of the roads with the same ids that the car lacks, only the last to get traffic has any. */

@@ -142,6 +142,40 @@ class RoadsByPlaceTest {
     check("once its roads are back");
   }
 
+  /** The next command repeats the release, goes back, or first does something else. */
+  @ParameterizedTest
+  @ValueSource(strings = {"repeat", "back", "car first"})
+  void aRoadThatIsBetweenTwoMapsKeepsItsTrafficAndTakesRows(String next) {
+    finalizeUpgrade();
+    row(6, "closed", false);
+    row(7, "closed", false);
+    var trucks = new Ladder(0, Collections.nCopies(Ladder.RUNGS, Users.TRUCKS));
+    beginRound(true);
+    rig.releaseAndDieAtTheSwitch(trucks.text().read(folder));
+    model.switchCar(trucks);
+    check("between the maps");
+    assertThat(rig.ok("POST /v1/speeds", Ladder.ends(7) + ",5").path("rejected")).isEmpty();
+    row(7, "reset", false);
+
+    if (next.equals("car first")) {
+      new ProfileList(rig.node.client(), space, _ -> {}).beginRound(List.of());
+      load(trucks, "--replace", "--profile=car");
+    }
+    Ladder last = next.equals("back") ? Ladder.RELEASED : trucks;
+    load(last, "--replace");
+    model.switchCar(last);
+    model.truck = last;
+    check("after the next command");
+  }
+
+  @Test
+  void aLateIncidentReachesATruckOnTheOldMapBeforeTheLoaderSettles() {
+    finalizeUpgrade();
+    var renumbered = new Ladder(1, Collections.nCopies(Ladder.RUNGS, Users.ALL));
+    beginRound(true);
+    releaseCar(renumbered, () -> put("late", 0));
+  }
+
   @Test
   void aLateIncidentReachesACarThatFollowsTheTruckToANewNumbering() {
     finalizeUpgrade();
@@ -163,7 +197,7 @@ class RoadsByPlaceTest {
   void aLateReviewSparesWhatWasConfirmedSince() {
     finalizeUpgrade();
     Space car = rig.space();
-    var round = new SideReview.Round(7);
+    var round = new SideReview.Round(7, List.of(), false);
     car.write(round);
     List<SidePlace> seen =
         car.readAll(Match.of(SideRoad.class)).stream()
@@ -171,7 +205,7 @@ class RoadsByPlaceTest {
             .toList();
     rig.ok("POST /v1/traffic", Ladder.ends(2) + ",closed");
 
-    car.write(new SideReview(0, new SideReview.Round(6), List.of(), seen, false));
+    car.write(new SideReview(0, new SideReview.Round(6, List.of(), false), List.of(), seen, false));
     check("after a rival's review");
     car.write(new SideReview(0, round, List.of(), seen, true));
     model.row(3, "reset", false);
@@ -217,25 +251,15 @@ class RoadsByPlaceTest {
   /** As the command does it, with traffic just before each switch. */
   private void release(@Nullable Ladder cars, Ladder trucks) {
     if (cars != null) model.addedEdges().forEach(number -> row(number, "reset", true));
-    var list = new ProfileList(rig.node.client(), space, _ -> {});
-    list.beginRound(List.of(space));
+    ProfileList list = beginRound(cars != null);
+    model.forgetRoadsOfNoMap();
     if (cars != null) {
-      Consumer<String> hook =
-          step -> {
-            if (step.equals("switching")) putIncidents();
-            if (step.contains("is served from")) {
-              model.switchCar(cars);
-              if (isFinalized)
-                assertThat(listed("car"))
-                    .as("at the switch")
-                    .containsExactlyInAnyOrderElementsOf(model.rows(Users.CARS));
-            }
-          };
-      new Loader(rig.node.client(), space, Deployment.DEFAULT, hook)
-          .load(cars.text().read(folder), List.of(), true);
+      releaseCar(cars, this::putIncidents);
       if (!isFinalized) model.forgetRoadsOfNoMap();
       check("between the switches");
       act(4);
+      // The loader dies between the maps, and the next goes on.
+      if (isFinalized && random.nextBoolean()) list = beginRound(false);
     }
     rig.load(
         space,
@@ -246,9 +270,30 @@ class RoadsByPlaceTest {
           if (step.equals("switching")) putIncidents();
         });
     model.truck = trucks;
-    model.forgetRoadsOfNoMap();
     // A loader that dies here leaves its end to the next.
-    if (!isFinalized || random.nextBoolean()) list.endRound();
+    if (!isFinalized || random.nextBoolean()) {
+      list.endRound();
+      model.forgetRoadsOfNoMap();
+    }
+  }
+
+  private ProfileList beginRound(boolean withCar) {
+    var list = new ProfileList(rig.node.client(), space, _ -> {});
+    list.beginRound(withCar ? List.of(space, space + "-truck") : List.of(space + "-truck"));
+    return list;
+  }
+
+  private void releaseCar(Ladder next, Runnable beforeSwitch) {
+    Consumer<String> hook =
+        step -> {
+          if (step.equals("switching")) beforeSwitch.run();
+          if (step.contains("is served from")) {
+            model.switchCar(next);
+            if (isFinalized) check("at the switch");
+          }
+        };
+    new Loader(rig.node.client(), space, Deployment.DEFAULT, hook)
+        .load(next.text().read(folder), List.of(), true);
   }
 
   private void putIncidents() {
@@ -257,6 +302,7 @@ class RoadsByPlaceTest {
 
   private void carryOver(int step) throws Exception {
     new ProfileList(rig.node.client(), space, _ -> {}).beginRound(List.of());
+    model.forgetRoadsOfNoMap();
     String old = space;
     space = "next" + step;
     load(model.car, "--partitions=" + (random.nextBoolean() ? 3 : 12));

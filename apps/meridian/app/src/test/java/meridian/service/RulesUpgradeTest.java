@@ -83,13 +83,24 @@ class RulesUpgradeTest {
     }
   }
 
-  /** Expected to fail: only a loader, or a service with the role admin, passes protection on. */
   @Test
-  void knownIssueAProfileCanBeDroppedIfOnlyTheCarIsProtectedAfterItsLoad() throws Exception {
+  void theCommandProtectsTheCarsProfilesAndTimetablesAndNoNamesake() throws Exception {
     try (FeedRig rig = FamilyFixture.restored(folder)) {
-      rig.node.client().protect(FeedRig.SPACE, true);
-      rig.node.client().drop(FeedRig.SPACE + "-truck");
-      assertThat(rig.node.client().find(FeedRig.SPACE + "-truck")).isEmpty();
+      String namesake = FeedRig.SPACE + "-drill";
+      rig.node.client().deploy(namesake, EarlierTransit.class, Deployment.withPartitions(1));
+      String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
+      Process protect =
+          new ProcessBuilder(
+                  launcher, "protect", "--cluster=" + rig.node.address(), "--space=" + FeedRig.SPACE)
+              .redirectErrorStream(true)
+              .start();
+      String said = protect.inputReader().readAllAsString();
+
+      assertThat(protect.waitFor()).as(said).isZero();
+      for (String member : FamilyFixture.SPACES) {
+        assertThatThrownBy(() -> rig.node.client().drop(member)).hasMessageContaining("protected");
+      }
+      rig.node.client().drop(namesake);
     }
   }
 

@@ -18,8 +18,15 @@ public record SideReview(
    * that went. Meanwhile a road that one map has lost keeps its traffic for the maps to come.
    *
    * @param loader tells rival commands apart
+   * @param due the maps that it is to replace
+   * @param resumes whether it took over from a command that had switched only some of its maps
    */
-  public record Round(long loader) {
-    public static final Round NONE = new Round(0);
+  public record Round(long loader, List<Due> due, boolean resumes) {
+    public static final Round NONE = new Round(0, List.of(), false);
   }
+
+  /**
+   * @param suffix what its space's name adds to the car's, which a restore may change
+   */
+  public record Due(String suffix, long map) {}
 }

@@ -1,5 +1,7 @@
 package blackboard.node.program;
 
+import blackboard.client.SpaceInfo;
+import blackboard.client.Companions;
 import blackboard.client.Blackboard;
 import blackboard.node.command.ClusterOption;
 import picocli.CommandLine.Command;
@@ -20,6 +22,14 @@ public abstract sealed class ProtectionCommand implements Runnable {
     try (Blackboard connection = cluster.connect()) {
       connection.protect(space, isProtected);
       System.out.println(space + (isProtected ? " is protected" : " can be dropped"));
+      if (isProtected) connection.find(space).ifPresent(it -> protectCompanions(connection, it));
+    }
+  }
+
+  private static void protectCompanions(Blackboard connection, SpaceInfo space) {
+    for (String companion : Companions.allOf(connection, space)) {
+      if (!connection.isProtected(companion)) connection.protect(companion, true);
+      System.out.println(companion + " is protected");
     }
   }
 

@@ -260,7 +260,7 @@ public final class ProfileList {
             || served().stream().anyMatch(it -> spaces.contains(spaceOf(it.name())));
     settleSideRoads();
     reviewer = newReviewer();
-    reviewer.ifPresent(it -> it.begin(releases));
+    reviewer.ifPresent(it -> it.begin(releases ? spaces : List.of()));
   }
 
   /** Comes after the last. */

@@ -1,5 +1,6 @@
 package meridian.index.profile;
 
+import meridian.rules.Unreported;
 import blackboard.client.MirrorView;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.lang.ref.WeakReference;
@@ -136,6 +137,23 @@ final class Comparison {
       IncidentPlaces.formerEdges(carsView, incident).stream()
           .filter(it -> own.has(it.from(), it.to(), it.place(), false))
           .forEach(it -> blocked.add(new Ends(it.from(), it.to())));
+    }
+    for (Unreported unsettled : carsView.at(Unreported.class, Catalog.KEY)) {
+      Catalog old = carsView.get(Catalog.class, Catalog.spareKey(unsettled.map()));
+      if (old != null) findBlockedIn(MapRoads.of(carsView, old));
+    }
+  }
+
+  /** Until a switch is settled, an incident that came just before it has no former edges. */
+  private void findBlockedIn(MapRoads old) {
+    for (Incident incident : carsView.at(Incident.class, Catalog.KEY)) {
+      if (incident.wasSentTo(car.catalog())) continue;
+      Ends.in(incident.ends())
+          .filter(road ->
+              own.placeOf(road.from(), road.to())
+                  .filter(place -> old.has(road.from(), road.to(), place, false))
+                  .isPresent())
+          .forEach(blocked::add);
     }
   }
 

@@ -1,5 +1,6 @@
 package meridian.index.profile;
 
+import java.util.Optional;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import java.util.ArrayList;
@@ -27,6 +28,14 @@ public record PlacedRoad(SideRoad road, RoadPlace place) {
       all.add(new PlacedRoad(road, placeIn(car, road).place()));
     }
     return all;
+  }
+
+  /** Empty unless a side road with these ids has traffic, and is known to lie somewhere. */
+  public static Optional<RoadPlace> placeWithTraffic(MirrorView car, long from, long to) {
+    return Optional.ofNullable(car.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to)))
+        .filter(road -> !road.isUntouched())
+        .map(road -> placeIn(car, road).place())
+        .filter(place -> !place.equals(RoadPlace.UNKNOWN));
   }
 
   static SidePlace placeIn(MirrorView car, SideRoad road) {

@@ -52,7 +52,7 @@ final class ProfileMaps {
     return count < fed;
   }
 
-  private static long servedMap(Space profile) {
+  static long servedMap(Space profile) {
     return profile.read(Match.of(Catalog.class).at(Catalog.KEY)).map(Catalog::map).orElse(NO_MAP);
   }
 

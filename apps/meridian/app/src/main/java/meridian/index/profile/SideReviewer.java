@@ -1,5 +1,7 @@
 package meridian.index.profile;
 
+import meridian.rules.SideReview.Due;
+import java.util.stream.Stream;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -43,7 +45,11 @@ public final class SideReviewer {
 
   private final Space car;
   private final Supplier<List<Space>> profiles;
-  private final Round own;
+  private final long loader = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private Round own = Round.NONE;
+
+  /** The maps that an earlier command did not get to, and that this one leaves too. */
+  private List<Due> inherited = List.of();
 
   /** The roads that no map had before this command, while some profile had no space. */
   private final Set<Ends> spared = new HashSet<>();
@@ -54,23 +60,47 @@ public final class SideReviewer {
   public SideReviewer(Space car, Supplier<List<Space>> profiles) {
     this.car = car;
     this.profiles = profiles;
-    own = new Round(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
   }
 
   /**
-   * Forgets what an earlier command has left, before a map can bring its roads back.
+   * Forgets what an earlier command has left, before a map can bring its roads back. If that one
+   * had switched only some of its maps, this one goes on with its round instead.
    *
-   * @param releases whether this command replaces any map
+   * @param spaces those whose maps this command replaces
    */
-  public void begin(boolean releases) {
-    boolean isOwed = round().isPresent();
-    if (!releases && !isOwed) {
+  public void begin(List<String> spaces) {
+    Optional<Round> earlier = round();
+    List<Due> served = served();
+    List<Due> left = earlier.map(it -> leftHalfway(it, served)).orElse(List.of());
+    if (spaces.isEmpty()) {
+      if (earlier.isPresent() && left.isEmpty()) {
+        // Its loader may be alive, and about to switch.
+        own = earlier.get();
+        review(true, true, own.due().stream().noneMatch(served::contains));
+      }
       return;
     }
+    Predicate<Due> isOwn = it -> spaces.contains(car.spec().name() + it.suffix());
+    inherited = left.stream().filter(isOwn.negate()).toList();
+    own = new Round(loader, served.stream().filter(isOwn.or(left::contains)).toList(), !left.isEmpty());
     if (PlacedRoad.areKeptIn(car)) {
       car.write(own);
     }
-    review(true, isOwed, !releases);
+    review(true, earlier.isPresent() && left.isEmpty(), false);
+  }
+
+  private List<Due> served() {
+    int prefix = car.spec().name().length();
+    return Stream.concat(Stream.of(car), profiles.get().stream())
+        .map(it -> new Due(it.spec().name().substring(prefix), ProfileMaps.servedMap(it)))
+        .toList();
+  }
+
+  /** The profiles' maps that may yet gain a road which an earlier map of their round has lost. */
+  private static List<Due> leftHalfway(Round round, List<Due> served) {
+    return round.resumes() || !served.containsAll(round.due())
+        ? round.due().stream().filter(it -> served.contains(it) && !it.suffix().isEmpty()).toList()
+        : List.of();
   }
 
   /** A later command's round is left to it. */
@@ -78,7 +108,8 @@ public final class SideReviewer {
     if (PlacedRoad.areKeptIn(car) && round().isEmpty()) {
       car.write(own);
     }
-    review(false, true, true);
+    boolean isLast = inherited.isEmpty() || served().stream().noneMatch(inherited::contains);
+    review(false, isLast, isLast);
   }
 
   private Optional<Round> round() {

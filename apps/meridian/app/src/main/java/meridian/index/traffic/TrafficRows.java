@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.DoubleToIntFunction;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -43,6 +43,22 @@ public final class TrafficRows {
   /** What a row, which counts from 0, says of one of the map's own segments. */
   public record Taken(int row, EdgeCopies.Row road, double metres, RoadPlace place) {}
 
+  /** A row for a segment that the map lacks. A speed's weight depends on the segment's metres. */
+  public record Missed(int row, long from, long to, DoubleToIntFunction weight, Stamp stamp) {
+    public Taken takenAt(RoadPlace place) {
+      double metres = metres(place);
+      return new Taken(
+          row, new EdgeCopies.Row(from, to, weight.applyAsInt(metres), stamp), metres, place);
+    }
+  }
+
+  /** What a map has made of some rows. */
+  public record Told(List<Taken> taken, List<Missed> missed) {
+    public Told() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
   private record Ends(long from, long to) {}
 
   private final Tables tables;
@@ -52,7 +68,7 @@ public final class TrafficRows {
   /** In km/h, or 0. */
   private final double topSpeed;
 
-  private final @Nullable Consumer<Taken> listener;
+  private final @Nullable Told listener;
 
   /** Whether rows that no other region's service has judged are taken to be of loaded edges. */
   private boolean trusts;
@@ -65,7 +81,7 @@ public final class TrafficRows {
   }
 
   private TrafficRows(
-      Nodes nodes, IntPredicate wanted, double topSpeed, @Nullable Consumer<Taken> listener) {
+      Nodes nodes, IntPredicate wanted, double topSpeed, @Nullable Told listener) {
     this.listener = listener;
     this.topSpeed = topSpeed;
     this.tables = nodes.tables();
@@ -78,14 +94,14 @@ public final class TrafficRows {
     return speed == topSpeed ? this : new TrafficRows(nodes, wanted, speed, listener);
   }
 
-  /** The same, which also tells of each row that it takes. */
-  public TrafficRows telling(Consumer<Taken> taken) {
-    return new TrafficRows(nodes, wanted, topSpeed, taken);
+  /** The same, which also tells of each row that it takes, or whose segment it lacks. */
+  public TrafficRows telling(Told told) {
+    return new TrafficRows(nodes, wanted, topSpeed, told);
   }
 
   private void tell(int row, long from, long to, int weight, Stamp stamp, Segment segment) {
     if (listener != null) {
-      listener.accept(
+      listener.taken.add(
           new Taken(
               row, new EdgeCopies.Row(from, to, weight, stamp), metres(segment), place(segment)));
     }
@@ -124,6 +140,9 @@ public final class TrafficRows {
       }
       TrafficRow row = rows.get(i);
       Verdict verdict = verdicts.of(i);
+      if (listener != null && (verdict == null || !verdict.loaded())) {
+        listener.missed.add(new Missed(i, row.from(), row.to(), _ -> row.weight(), Stamp.NONE));
+      }
       if (verdict == null) {
         sorter.reject(i, unknownVertex(row.from(), row.to()));
         continue;
@@ -257,6 +276,10 @@ public final class TrafficRows {
       double rate = speed.kilometresPerHour();
       if (verdict == null || !verdict.loaded()) {
         sorter.reject(i, unknownSegment(speed.from(), speed.to()));
+        if (listener != null) {
+          listener.missed.add(
+              new Missed(i, speed.from(), speed.to(), it -> weight(speed, it), stampOf(speed, stamp)));
+        }
       } else if (speed.mayBeTurn() && isLoaded(nodes.segment(speed.to(), (long) rate))) {
         sorter.reject(
             i, "this reads as a turn penalty, from,via,to,seconds; as a speed, write it " + rate);
@@ -275,13 +298,21 @@ public final class TrafficRows {
       Verdict verdict,
       Speed speed,
       Stamp stamp) {
-    double rate = speed.kilometresPerHour();
-    int weight =
-        rate == 0 ? TrafficRow.CLOSED : capped(Earth.millis(verdict.metres(), rate), verdict);
-    Stamp own =
-        speed.observedMillis() == 0 ? stamp : new Stamp(stamp.endSecond(), speed.observedMillis());
+    int weight = capped(weight(speed, verdict.metres()), verdict);
+    Stamp own = stampOf(speed, stamp);
     sorter.add(row, verdict.segment(), weight, own);
     tell(row, from, to, weight, own, verdict.segment());
+  }
+
+  private static int weight(Speed speed, double metres) {
+    double rate = speed.kilometresPerHour();
+    return rate == 0 ? TrafficRow.CLOSED : Earth.millis(metres, rate);
+  }
+
+  private static Stamp stampOf(Speed speed, Stamp requests) {
+    return speed.observedMillis() == 0
+        ? requests
+        : new Stamp(requests.endSecond(), speed.observedMillis());
   }
 
   /**
@@ -519,7 +550,10 @@ public final class TrafficRows {
   }
 
   public double metres(Segment segment) {
-    RoadPlace at = place(segment);
+    return metres(place(segment));
+  }
+
+  private static double metres(RoadPlace at) {
     return Earth.metres(at.fromLongitude(), at.fromLatitude(), at.toLongitude(), at.toLatitude());
   }
 
