@@ -14,7 +14,6 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `feed-that-never-runs-loads` | The loader does not ask whether any service has a day. |
 | `write-starves-at-busy-row` | `WaitingCalls.endHolds` takes a call out of a key's line after a while, and its next copy joins the end. Rounds keep their places. Clients' calls could go ahead of rounds. |
 | `PausesOnlyDelayTest.knownIssueAtTheResume…` | A partition lends keys before it runs its backlog. [The design](a-pause-only-delays.md#tuples-among-a-rivals-inputs) says what a fix must mind. |
-| None: a lagging service with `write` stays ready | `Twins.call` writes an `Outpost`, which that role may not, and the refusal is swallowed. The call needs a record of its own. |
 | `cut-off-service-stays-ready` | `Twins.call` needs the cluster to learn of a twin, and without it a service cannot tell a cut from an outage. A fix needs services that know each other. |
 | `held-write-fails-other-writes`, `kafka-backlog-shuts-out-writers` | Callers who share a request in `Writes.Lane` share its wait. Move turns at a held key to a side lane. Never split after a timeout. `Appender` skips the `WriteGate`, so a Kafka backlog shuts writers out. |
 | `admitted-write-saved-in-part`, `saved-write-repeat-is-busy`, `write-outlasts-timeout` | `Admission.grant` gives room that `refuses` will not honour. `AsyncSpace.write` passes the gate before it looks its key up, and `Space.whenThereIsRoom` gives each try the whole timeout. |

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.HelpCall;
 import meridian.rules.SideReview;
 import meridian.rules.Unreported;
 import blackboard.client.BlackboardException;
@@ -115,6 +116,7 @@ public final class RoadIndex {
           Streets.class,
           WayPage.class,
           Outpost.class,
+          HelpCall.class,
           BuildStart.class,
           ProfileRow.class,
           SideRoad.class,

@@ -77,7 +77,7 @@ record SideWrite(
 
   private CompletableFuture<Writer.Outcome> saveRest(List<Member> members, Writer.Outcome cars) {
     IntPredicate isRejected = row -> cars.runs()[row] < 0;
-    return find(members, mayHideRoads ? _ -> true : isRejected, isRejected, cars.map())
+    return find(members, mayHideRoads ? _ -> true : isRejected, isRejected, cars.map(), cars.run())
         .thenComposeAsync(rows -> save(rows, "\nside"), call.executor())
         .thenApply(side -> joined(cars, side));
   }
@@ -119,7 +119,7 @@ record SideWrite(
         .compute(view -> RoadIndex.of(view).catalog().map())
         .thenComposeAsync(
             map ->
-                find(members, _ -> true, _ -> false, map)
+                find(members, _ -> true, _ -> false, map, Long.MAX_VALUE)
                     .thenComposeAsync(
                         rows ->
                             wasSaved
@@ -140,11 +140,11 @@ record SideWrite(
 
   /** The rows of roads that some profile has, and that the car has rejected or its map lacks. */
   private CompletableFuture<List<Taken>> find(
-      List<Member> members, IntPredicate wanted, IntPredicate isRejected, long map) {
+      List<Member> members, IntPredicate wanted, IntPredicate isRejected, long map, long run) {
     return Profiles.all(
             members.stream().map(it -> it.judge(call, index -> told(index, wanted))).toList())
         .thenComposeAsync(
-            found -> car.mirror().latest().compute(view -> lacking(view, map, found, isRejected)),
+            found -> car.mirror().latest().compute(view -> lacking(view, map, run, found, isRejected)),
             Traffic.isLarge(call) ? Thread::startVirtualThread : call.executor());
   }
 
@@ -155,10 +155,10 @@ record SideWrite(
   }
 
   private List<Taken> lacking(
-      MirrorView view, long map, List<Told> found, IntPredicate isRejected) {
+      MirrorView view, long map, long run, List<Told> found, IntPredicate isRejected) {
     MapRoads cars = MapRoads.of(view, map);
     Map<Ends, RoadPlace> first = new HashMap<>();
-    return Stream.concat(found.stream().flatMap(it -> it.taken().stream()), betweenMaps(view, found))
+    return Stream.concat(found.stream().flatMap(it -> it.taken().stream()), betweenMaps(view, run, found))
         .filter(it -> isRejected.test(it.row()) || !hasRoad(cars, it))
         // Two profiles' maps may give the same ids to different roads, while they are released.
         .filter(it ->
@@ -173,15 +173,17 @@ record SideWrite(
   /**
    * A road that no map has may keep its traffic for a map that is still to come. A feed must be
    * able to change that meanwhile, or the road would return with a closure that has ended.
+   *
+   * @param run the first attempt's, so that a repeat does not land on top of later rows
    */
-  private static Stream<Taken> betweenMaps(MirrorView view, List<Told> found) {
+  private static Stream<Taken> betweenMaps(MirrorView view, long run, List<Told> found) {
     if (view.get(SideReview.Round.class, SideRoad.KEY) == null) return Stream.empty();
     var inSomeMap = new BitSet();
     found.forEach(told -> told.taken().forEach(it -> inSomeMap.set(it.row())));
     return found.getFirst().missed().stream()
         .filter(it -> !inSomeMap.get(it.row()))
         .flatMap(it ->
-            PlacedRoad.placeWithTraffic(view, it.from(), it.to()).map(it::takenAt).stream());
+            PlacedRoad.placeWithTraffic(view, it.from(), it.to()).filter(last -> last.run() <= run).map(last -> it.takenAt(last.place())).stream());
   }
 
   /** Ids that a row gives mean the car's road if it has one. Those of a way come from a map. */

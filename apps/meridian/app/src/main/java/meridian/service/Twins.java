@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.StreamSupport;
 import meridian.index.MeridianSpace;
-import meridian.rules.Outpost;
+import meridian.rules.HelpCall;
 
 /**
  * Tells a service of the whole map whether it lags while another does not. Such services do not
@@ -30,15 +30,12 @@ final class Twins {
   /** A twin's answer counts for so long, if the cluster does not take the next call. */
   private static final Duration ANSWER_COUNTS = Duration.ofSeconds(20);
 
-  /** The count of regions in a call. Regional services pass over all counts but their own. */
-  private static final int CALL = 0;
-
-  private static final Match<Outpost> OUTPOSTS = Match.of(Outpost.class).at(Outpost.KEY);
+  private static final Match<HelpCall> CALLS = Match.of(HelpCall.class).at(HelpCall.KEY);
 
   private final Space space;
   private final Mirror mirror;
   private final Currency currency;
-  private final Outpost call = new Outpost(new SecureRandom().nextLong(), 0, CALL, "", "", 0);
+  private final HelpCall call = new HelpCall(new SecureRandom().nextLong());
   private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
 
   /** When the last call that was answered was made. */
@@ -65,7 +62,7 @@ final class Twins {
   /** Call it a few times a second, once the service is warm. It never waits. */
   void review() {
     currency.renewAfter(ROUND);
-    if (!work.isDone() || !MeridianSpace.has(space, Outpost.class)) {
+    if (!work.isDone() || !MeridianSpace.has(space, HelpCall.class)) {
       return;
     }
     if (lags()) {
@@ -75,16 +72,15 @@ final class Twins {
     }
   }
 
-  private static List<Outpost> calls(MirrorView view) {
-    return StreamSupport.stream(view.at(Outpost.class, Outpost.KEY).spliterator(), false)
-        .filter(each -> each.regions() == CALL)
+  private static List<HelpCall> calls(MirrorView view) {
+    return StreamSupport.stream(view.at(HelpCall.class, HelpCall.KEY).spliterator(), false)
         .toList();
   }
 
-  private CompletableFuture<Void> answer(List<Outpost> calls) {
+  private CompletableFuture<Void> answer(List<HelpCall> calls) {
     return CompletableFuture.allOf(
         calls.stream()
-            .map(each -> space.async().remove(OUTPOSTS, each.id()))
+            .map(each -> space.async().remove(CALLS, each.id()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -100,7 +96,7 @@ final class Twins {
       space.write(call);
       for (int round = 0; round < ROUNDS_PER_CALL; round++) {
         Thread.sleep(ROUND);
-        if (space.readAll(OUTPOSTS).stream().noneMatch(call::equals)) {
+        if (space.readAll(CALLS).stream().noneMatch(call::equals)) {
           answeredNanos = calledNanos;
           return;
         }

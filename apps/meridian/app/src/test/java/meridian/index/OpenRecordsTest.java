@@ -31,7 +31,7 @@ class OpenRecordsTest {
     assertThat(schema.types())
         .filteredOn(type -> !type.isBag() && limit.opens(type))
         .extracting(TupleType::name)
-        .containsExactlyInAnyOrder("FeedTime", "FeedEnd", "GrowthClaim", "LastPlaces");
+        .containsExactlyInAnyOrder("FeedTime", "FeedEnd", "GrowthClaim", "HelpCall", "LastPlaces");
 
     var traffic = new Change(0, new Edit.Traffic(new long[] {1}, new long[] {2}, new int[] {3}));
     var lift = new Change(1, new Edit.Lift(1, 2));

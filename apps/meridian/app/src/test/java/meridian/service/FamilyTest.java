@@ -1,5 +1,10 @@
 package meridian.service;
 
+import meridian.rules.Steer;
+import meridian.index.RoadIndex;
+import meridian.index.MeridianSpace;
+import blackboard.client.Mirror;
+import blackboard.client.Space;
 import static meridian.service.FeedRig.SPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -168,6 +173,28 @@ class FamilyTest {
     await(() -> !send(writer, "/v1/status", "").body().contains("blackboard protect --space"));
   }
 
+  @Test
+  void aServiceThatMayOnlyWriteLearnsThatItIsLeftBehind() throws Exception {
+    serve("twin", MEMBERS);
+    Space space = MeridianSpace.open(connect("slow", MEMBERS), owner.find(SPACE).orElseThrow());
+    Mirror mirror =
+        MeridianSpace.open(connect("held", MEMBERS), space.spec()).mirror(1 << 20, RoadIndex.TABLES);
+    var release = new CompletableFuture<Boolean>();
+    started.push(() -> release.complete(true));
+    long first = mirror.latest().version();
+    mirror.beforeEachView(view -> {
+      if (view.version() > first) release.join();
+    });
+    space.write(Steer.NOTHING);
+    var twins = new Twins(space, mirror, Currency.of(space, mirror));
+
+    await(() -> {
+      twins.review();
+      return twins.isLeftBehind();
+    });
+    assertThat(mirror.latest().version()).isEqualTo(first);
+  }
+
   private void awaitText(Service service, String target, String text) throws InterruptedException {
     await(() -> send(service, target, "").body().contains(text));
   }
@@ -191,7 +218,7 @@ class FamilyTest {
   }
 
   /** With a token for writing to the car's space and to these. */
-  private Service serve(String token, List<String> members) throws Exception {
+  private Blackboard connect(String token, List<String> members) throws Exception {
     List<String> spaces = new ArrayList<>(List.of(SPACE));
     members.forEach(it -> spaces.add(spaceOf(it)));
     Path own = folder.resolve(token);
@@ -199,7 +226,11 @@ class FamilyTest {
     Authority.writeToken(own, new Access(owner.client()).add(token, Role.WRITE, spaces));
     Blackboard connection = Blackboard.connect(address, Optional.of(Credentials.load(own)));
     started.push(connection);
-    var service = new Service(connection, SPACE, Service.Options.privately(true), _ -> {});
+    return connection;
+  }
+
+  private Service serve(String token, List<String> members) throws Exception {
+    var service = new Service(connect(token, members), SPACE, Service.Options.privately(true), _ -> {});
     started.push(service);
     return service;
   }

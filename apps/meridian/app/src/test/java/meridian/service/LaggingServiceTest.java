@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import meridian.command.ClusterOptions;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
-import meridian.rules.Outpost;
+import meridian.rules.HelpCall;
 import meridian.rules.Steer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,7 +48,7 @@ class LaggingServiceTest {
           space.write(Steer.NOTHING);
           var twins = new Twins(space, mirror, Currency.of(space, mirror));
 
-          reviewUntil(twins, () -> space.count(Match.of(Outpost.class)) > 0);
+          reviewUntil(twins, () -> space.count(Match.of(HelpCall.class)) > 0);
           assertThat(twins.isLeftBehind()).isFalse();
 
           shell.serve("--threads 2 --warm-up 0");
@@ -56,7 +56,7 @@ class LaggingServiceTest {
 
           release.complete(true);
           reviewUntil(
-              twins, () -> !twins.isLeftBehind() && space.count(Match.of(Outpost.class)) == 0);
+              twins, () -> !twins.isLeftBehind() && space.count(Match.of(HelpCall.class)) == 0);
         } finally {
           release.complete(true);
         }

@@ -55,6 +55,10 @@ final class RoadModel {
     return add || meant.isPresent();
   }
 
+  boolean isBetweenMaps(int number) {
+    return meant(number).isEmpty() && keptForALaterMap(number).isPresent();
+  }
+
   private Optional<Road> keptForALaterMap(int number) {
     return states.keySet().stream().filter(it -> it.number() == number).findAny();
   }

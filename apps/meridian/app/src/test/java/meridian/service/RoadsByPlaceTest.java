@@ -168,6 +168,22 @@ class RoadsByPlaceTest {
     check("after the next command");
   }
 
+  /** Expected to fail: the repeat should get the first reply. */
+  @Test
+  void knownIssueTheRepeatOfARowBetweenTwoMapsIsRejectedThoughItApplied() {
+    finalizeUpgrade();
+    row(6, "closed", false);
+    beginRound(true);
+    var trucks = new Ladder(0, Collections.nCopies(Ladder.RUNGS, Users.TRUCKS));
+    rig.releaseAndDieAtTheSwitch(trucks.text().read(folder));
+    listed("truck");
+    for (int rejected = 0; rejected < 2; rejected++) {
+      JsonNode reply = rig.ok("POST /v1/traffic", Ladder.ends(6) + ",open", "Idempotency-Key", "k");
+      assertThat(reply.path("rejected")).hasSize(rejected);
+      listed("truck");
+    }
+  }
+
   @Test
   void aLateIncidentReachesATruckOnTheOldMapBeforeTheLoaderSettles() {
     finalizeUpgrade();
@@ -354,7 +370,8 @@ class RoadsByPlaceTest {
 
   private void row(int number, String word, boolean add) {
     String row = Ladder.ends(number) + "," + word;
-    JsonNode reply = send("POST /v1/traffic?add=" + add, row);
+    String request = "POST /v1/traffic?add=" + add;
+    JsonNode reply = model.isBetweenMaps(number) ? rig.ok(request, row) : send(request, row);
     assertThat(reply.path("rejected").isEmpty()).as(row).isEqualTo(model.row(number, word, add));
   }
 

@@ -263,6 +263,7 @@ public final class Meridian extends MeridianProgram {
     rules.table(Geography.class, numbers, _ -> Catalog.KEY, Geography::map);
     rules.table(LacksTurnarounds.class, numbers, _ -> Catalog.KEY, LacksTurnarounds::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
+    rules.table(HelpCall.class, numbers, _ -> HelpCall.KEY, HelpCall::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     rules.table(ProfileRow.class, numbers, _ -> Catalog.KEY, ProfileRow::id);
     // The rules of 0.7.0 would lose a held copy, and leave side roads' places as they were.

@@ -25,6 +25,7 @@ import blackboard.api.Program;
   PlacedMove.class,
   LastPlaces.class,
   FeedCopy.class,
-  GrowthClaim.class
+  GrowthClaim.class,
+  HelpCall.class
 })
 public abstract class MeridianProgram implements Program {}

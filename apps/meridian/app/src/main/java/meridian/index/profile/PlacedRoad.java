@@ -31,11 +31,11 @@ public record PlacedRoad(SideRoad road, RoadPlace place) {
   }
 
   /** Empty unless a side road with these ids has traffic, and is known to lie somewhere. */
-  public static Optional<RoadPlace> placeWithTraffic(MirrorView car, long from, long to) {
+  public static Optional<SidePlace> placeWithTraffic(MirrorView car, long from, long to) {
     return Optional.ofNullable(car.get(SideRoad.class, SideRoad.KEY, SideRoad.idOf(from, to)))
         .filter(road -> !road.isUntouched())
-        .map(road -> placeIn(car, road).place())
-        .filter(place -> !place.equals(RoadPlace.UNKNOWN));
+        .map(road -> placeIn(car, road))
+        .filter(it -> !it.place().equals(RoadPlace.UNKNOWN));
   }
 
   static SidePlace placeIn(MirrorView car, SideRoad road) {
