@@ -9,9 +9,6 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 
 | Scripts | Cause, and an idea |
 |---|---|
-| `van-obeys-hgv-tags` | A profile that is like the truck inherits its access keys, whatever it weighs. |
-| `older-dataset-replaces-newer`, `no-stop-across-longitude-180` | [The order of arrival was chosen](timetables.md), and `Stops.near` does not wrap round. |
-| `feed-that-never-runs-loads` | The loader does not ask whether any service has a day. |
 | `write-starves-at-busy-row` | `WaitingCalls.endHolds` takes a call out of a key's line after a while, and its next copy joins the end. Rounds keep their places. Clients' calls could go ahead of rounds. |
 | `PausesOnlyDelayTest.knownIssueAtTheResume…` | A partition lends keys before it runs its backlog. [The design](a-pause-only-delays.md#tuples-among-a-rivals-inputs) says what a fix must mind. |
 | `cut-off-service-stays-ready` | `Twins.call` needs the cluster to learn of a twin, and without it a service cannot tell a cut from an outage. A fix needs services that know each other. |

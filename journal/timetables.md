@@ -15,7 +15,7 @@ The plan itself never changes, so it is pages that a service reads once.
 
 A request is one tuple, because a write of several may span runs, and half of a full dataset is a state that no feed ever sent. All messages pass one key. That gives one order among feeds, and bounds the rate by one partition.
 
-Messages apply in the order of their arrival, and not by their timestamps. One timestamp from a wrong clock would otherwise silence its feed until that time came.
+Messages apply in the order of their arrival, and not by their timestamps. One timestamp from a wrong clock would otherwise silence its feed until that time came. Full datasets [have since become an exception](bugs/older-dataset-replaces-newer.md).
 
 ## The search
 

@@ -6,6 +6,6 @@
 
 **Cause.** An access tag on any node made a barrier.
 
-**Fix.** Without a barrier, the access tags of a crossing stop nobody. At rails the path is the crossing, so they still stop walkers, and `access` stops all. The cost: a walker may cross a street at a crossing with `foot=no`.
+**Fix.** Without a barrier, the access tags of a crossing stop nobody. At rails the path is the crossing, so they still stop walkers, and `access` stops all. At first [a walker could then cross](walker-crosses-at-foot-no.md) at a crossing with `foot=no`.
 
 **Test.** `ProfileTagsTest.nodes`.

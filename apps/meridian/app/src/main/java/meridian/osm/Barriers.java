@@ -47,6 +47,15 @@ final class Barriers {
     return "crossing".equals(tags.get("highway"));
   }
 
+  /** Whether a walker may go along the street at this node, but not across it. */
+  static boolean barsCrossing(Map<String, String> tags, Profile profile) {
+    if (!profile.walks() || !isCrossing(tags)) {
+      return false;
+    }
+    Map<String, String> plain = ProfileTags.of(tags, profile);
+    return Access.decidingKey(plain, profile, "forward").map(plain::get).orElse("").equals("no");
+  }
+
   private static Verdict judge(Map<String, String> tags, Profile profile, String direction) {
     String key = Access.decidingKey(tags, profile, direction).orElse("");
     if (isForThoseWhoCross(tags, profile, key)) {

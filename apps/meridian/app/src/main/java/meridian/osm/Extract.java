@@ -109,7 +109,8 @@ final class Extract {
                   nodes,
                   use,
                   StreetTags.of(head.id(), head.tags(), use, profile),
-                  StreetTags.namesSide(head.tags())));
+                  StreetTags.namesSide(head.tags()),
+                  StreetTags.isPath(head.tags())));
     }
   }
 

@@ -59,10 +59,10 @@ final class NumberedRoads {
     var used = new BitSet();
     var sides = new DrivingSides(nodes.positions);
     extract.roads.forEach((road, _) -> {
-      Road placed = road.renumbered(nodes::placeOf);
+      Road placed = road.renumbered(road.isPath() ? nodes::placeOnPath : nodes::placeOf);
       byPlaces.add(placed);
       sides.vote(placed);
-      noteSegments(road, placed, used);
+      noteSegments(road, placed, used, nodes);
       list(road, placed);
     });
     extract.roads.discard();
@@ -88,7 +88,7 @@ final class NumberedRoads {
   }
 
   /** An extract's ways may run past its border, to nodes that it lacks. */
-  private void noteSegments(Road road, Road placed, BitSet used) {
+  private void noteSegments(Road road, Road placed, BitSet used, RoadNodes nodes) {
     for (int i = 1; i < road.nodes().length; i++) {
       if (placed.hasSegmentTo(i)) {
         used.set(placed.node(i - 1));
@@ -96,7 +96,9 @@ final class NumberedRoads {
       } else if (placed.node(i) < 0 || placed.node(i - 1) < 0) {
         long missing = road.nodes()[placed.node(i) < 0 ? i : i - 1];
         report.leftOut(
-            "segments with a node that the file lacks",
+            nodes.placeOf(missing) < 0
+                ? "segments with a node that the file lacks"
+                : "segments of paths at a crossing that is closed to walkers",
             "node " + missing + " of way " + road.street().way());
       }
     }

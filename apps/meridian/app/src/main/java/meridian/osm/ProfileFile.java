@@ -35,6 +35,7 @@ public record ProfileFile(Profile profile, String text) {
   private static final int MOST_BYTES = 64 << 10;
   private static final int LEAST_SPEED = 1;
   private static final int MOST_SPEED = 500;
+  private static final double LIGHT_TONNES = 3.5;
 
   /** It ends a space's name, and stands in URLs. */
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,19}");
@@ -134,7 +135,23 @@ public record ProfileFile(Profile profile, String text) {
         all.set(field.getKey(), field.getValue());
       }
     }
-    return all.removeNulls();
+    all.removeNulls();
+    if (own.path("like").asString("").equals("truck") && !own.has("access")) {
+      double rating = size(all).weightRating();
+      if (rating > 0 && rating <= LIGHT_TONNES) makeLight(all, own);
+    }
+    return all;
+  }
+
+  /** The key hgv covers only heavy goods vehicles, and goods the light ones. */
+  private static void makeLight(ObjectNode all, ObjectNode own) {
+    all.withArrayProperty("access").set(0, "goods");
+    if (!own.has("barred_with")) all.putArray("barred_with").add("motorcar");
+    if (all.path("if_tagged") instanceof ObjectNode classes) {
+      classes.properties().stream()
+          .filter(it -> it.getValue().asString("").equals("hgv"))
+          .forEach(it -> it.setValue(all.stringNode("goods")));
+    }
   }
 
   private static Profile profileOf(JsonNode json) {

@@ -24,7 +24,7 @@ final class ProfileTags {
   private static final Pattern LIMIT_FOR_PURPOSE =
       Pattern.compile("(max.*):(destination|delivery)");
 
-  private static final Pattern CLAUSE = Pattern.compile("([^@;]+)@((?:\\([^)]*\\)|[^;])+)");
+  private static final Pattern SEMICOLON = Pattern.compile(";");
 
   /** It holds on the trips that {@link Condition#trips} gives. */
   private record Clause(String key, String value, Optional<Access> trips) {}
@@ -92,9 +92,18 @@ final class ProfileTags {
       clauses.add(new Clause(limit.group(1), value, Condition.trips(limit.group(2), profile)));
     } else if (key.endsWith(CONDITIONAL)) {
       String plain = key.substring(0, key.length() - CONDITIONAL.length());
-      for (Matcher next = CLAUSE.matcher(value); next.find(); ) {
-        clauses.add(
-            new Clause(plain, next.group(1).strip(), Condition.trips(next.group(2), profile)));
+      String given = "";
+      for (String part : Condition.split(value, SEMICOLON)) {
+        int at = part.indexOf('@');
+        // Mappers leave out the parentheses of "no @ (weight>7.5; length>12)".
+        if (at < 0 && (given.isEmpty() || !Condition.isOnSize(part))) continue;
+        if (at >= 0) given = part.substring(0, at).strip();
+        Optional<Access> trips = Condition.trips(part.substring(at + 1), profile);
+        // A zone's goal may lie far from the street, and is no reason to drive against its arrow.
+        if (plain.startsWith("oneway")) {
+          trips = trips.filter(it -> it == Access.OPEN || it == Access.CLOSED);
+        }
+        clauses.add(new Clause(plain, given, trips));
       }
     }
     return clauses;

@@ -9,8 +9,9 @@ import meridian.graph.Street;
  *
  * @param nodes at first their ids, and later their numbers, with -1 for one that has none
  * @param namesSide whether its tags say on which side cars drive
+ * @param isPath whether it crosses the street at a crossing, and is not that street
  */
-record Road(long[] nodes, WayUse use, Street street, boolean namesSide) {
+record Road(long[] nodes, WayUse use, Street street, boolean namesSide, boolean isPath) {
   /** The number of the node at an index. */
   int node(int index) {
     return (int) nodes[index];
@@ -36,10 +37,10 @@ record Road(long[] nodes, WayUse use, Street street, boolean namesSide) {
   Road renumbered(LongUnaryOperator numbers) {
     long[] others = new long[nodes.length];
     Arrays.setAll(others, i -> numbers.applyAsLong(nodes[i]));
-    return new Road(others, use, street, namesSide);
+    return new Road(others, use, street, namesSide, isPath);
   }
 
   Road with(int flags) {
-    return new Road(nodes, use, street.with(flags), namesSide);
+    return new Road(nodes, use, street.with(flags), namesSide, isPath);
   }
 }

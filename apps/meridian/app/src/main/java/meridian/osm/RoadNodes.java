@@ -22,8 +22,9 @@ final class RoadNodes {
   static final long NEW_IDS = 1_000_000_000_000_000L;
 
   /** What a node's tags mean to the profile. */
-  record Passage(Verdict verdict, Optional<TrafficLight> light, boolean turningCircle) {
-    static final Passage FREE = new Passage(Verdict.OPEN, Optional.empty(), false);
+  record Passage(
+      Verdict verdict, Optional<TrafficLight> light, boolean turningCircle, boolean barsCrossing) {
+    static final Passage FREE = new Passage(Verdict.OPEN, Optional.empty(), false, false);
   }
 
   private static final Set<String> TURNING_CIRCLES =
@@ -95,6 +96,7 @@ final class RoadNodes {
     Verdict verdict = Barriers.judge(head.tags(), profile);
     Optional<TrafficLight> light = TrafficLight.of(head.tags()).filter(_ -> !profile.walks());
     boolean circle = TURNING_CIRCLES.contains(head.tags().getOrDefault("highway", ""));
+    boolean barsCrossing = Barriers.barsCrossing(head.tags(), profile);
     if (seen.get(place) && head.version() == versions.intAt(place)) {
       if (positions.x().intAt(place) != millionths(longitude)
           || positions.y().intAt(place) != millionths(latitude)) {
@@ -105,13 +107,21 @@ final class RoadNodes {
       verdict = verdict.and(known.verdict());
       light = light.or(known::light);
       circle |= known.turningCircle();
+      barsCrossing |= known.barsCrossing();
     }
     seen.set(place);
     versions.setInt(place, head.version());
     place(place, head.deleted() ? Double.NaN : longitude, latitude);
-    boolean free = verdict.access() == Access.OPEN && light.isEmpty() && !circle;
-    passageIndexes.setInt(place, free ? 0 : indexOf(new Passage(verdict, light, circle)));
+    boolean free = verdict.access() == Access.OPEN && light.isEmpty() && !circle && !barsCrossing;
+    passageIndexes.setInt(
+        place, free ? 0 : indexOf(new Passage(verdict, light, circle, barsCrossing)));
     return true;
+  }
+
+  /** The same as {@link #placeOf} for a path, which cannot use a crossing that is barred. */
+  int placeOnPath(long node) {
+    int place = placeOf(node);
+    return place >= 0 && passages.get(passageIndexes.intAt(place)).barsCrossing() ? -1 : place;
   }
 
   private int indexOf(Passage passage) {

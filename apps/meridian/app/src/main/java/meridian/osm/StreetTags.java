@@ -22,6 +22,9 @@ final class StreetTags {
   /** A passage through a building is at the level of the street, and may have doors. */
   private static final Set<String> NOT_TUNNELS = Set.of("no", "building_passage");
 
+  private static final Set<String> PATHS =
+      Set.of("footway", "path", "cycleway", "bridleway", "steps");
+
   private StreetTags() {}
 
   static Street of(long way, Map<String, String> tags, WayUse use, Profile profile) {
@@ -63,6 +66,10 @@ final class StreetTags {
   static boolean namesSide(Map<String, String> tags) {
     String side = tags.getOrDefault("driving_side", "");
     return side.equals("left") || side.equals("right");
+  }
+
+  static boolean isPath(Map<String, String> tags) {
+    return PATHS.contains(tags.getOrDefault("highway", ""));
   }
 
   static boolean isRoundabout(Map<String, String> tags) {

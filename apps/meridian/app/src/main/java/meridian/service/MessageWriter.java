@@ -60,9 +60,9 @@ final class MessageWriter {
    * @param judgedAt the finished run against which the entities were checked
    */
   CompletableFuture<Reply> save(
-      Message message, int accepted, List<Rejection> rejected, long judgedAt) {
+      Message message, long madeAt, int accepted, List<Rejection> rejected, long judgedAt) {
     Optional<Receipt> receipt = request.map(it -> new Receipt(it, 0, accepted, packed(rejected)));
-    return (takesPostings ? post(message, receipt) : once(message))
+    return (takesPostings ? post(message, madeAt, receipt) : once(message))
         .thenCompose(saved -> {
           var own = new Reply(saved.version(), accepted, rejected);
           return saved.version() > judgedAt
@@ -78,8 +78,13 @@ final class MessageWriter {
             first -> first.map(CompletableFuture::completedFuture).orElse(failedFuture(refusal)));
   }
 
+  /** The same for a message that needs no saving, since all of it is rejected. */
+  CompletableFuture<Reply> reject(List<Rejection> rejected, long run) {
+    return firstReply().thenApply(first -> first.orElse(new Reply(run, 0, rejected)));
+  }
+
   /** Each try has pieces of its own. Those that no posting names expire. */
-  private CompletableFuture<Saved> post(Message message, Optional<Receipt> receipt) {
+  private CompletableFuture<Saved> post(Message message, long madeAt, Optional<Receipt> receipt) {
     List<List<Message.Entity>> parts = parts(message.entities());
     long first = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2);
     CompletableFuture<?> staged = completedFuture(true);
@@ -88,7 +93,8 @@ final class MessageWriter {
           new Piece(first + i - 1, Instant.ofEpochMilli(message.savedMillis()), parts.get(i));
       staged = staged.thenComposeAsync(_ -> space.write(piece), Thread::startVirtualThread);
     }
-    var posting = new Posting(message.with(parts.getFirst()), first, parts.size() - 1, receipt);
+    var posting =
+        new Posting(message.with(parts.getFirst()), madeAt, first, parts.size() - 1, receipt);
     return staged.isDone()
         ? staged.thenCompose(_ -> once(posting))
         : staged.thenComposeAsync(_ -> once(posting), Thread::startVirtualThread);

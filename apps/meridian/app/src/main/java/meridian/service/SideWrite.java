@@ -1,8 +1,5 @@
 package meridian.service;
 
-import meridian.rules.SideRoad;
-import meridian.rules.SideReview;
-import meridian.index.traffic.TrafficRows.Told;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -35,8 +32,11 @@ import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
 import meridian.index.traffic.TrafficRows;
 import meridian.index.traffic.TrafficRows.Taken;
+import meridian.index.traffic.TrafficRows.Told;
 import meridian.rules.Change;
 import meridian.rules.RoadPlace;
+import meridian.rules.SideReview;
+import meridian.rules.SideRoad;
 import meridian.rules.SideRows;
 import meridian.rules.SideRows.SideRow;
 import meridian.service.Profiles.Member;
@@ -144,7 +144,8 @@ record SideWrite(
     return Profiles.all(
             members.stream().map(it -> it.judge(call, index -> told(index, wanted))).toList())
         .thenComposeAsync(
-            found -> car.mirror().latest().compute(view -> lacking(view, map, run, found, isRejected)),
+            found ->
+                car.mirror().latest().compute(view -> lacking(view, map, run, found, isRejected)),
             Traffic.isLarge(call) ? Thread::startVirtualThread : call.executor());
   }
 
@@ -158,7 +159,8 @@ record SideWrite(
       MirrorView view, long map, long run, List<Told> found, IntPredicate isRejected) {
     MapRoads cars = MapRoads.of(view, map);
     Map<Ends, RoadPlace> first = new HashMap<>();
-    return Stream.concat(found.stream().flatMap(it -> it.taken().stream()), betweenMaps(view, run, found))
+    return Stream.concat(
+            found.stream().flatMap(it -> it.taken().stream()), betweenMaps(view, run, found))
         .filter(it -> isRejected.test(it.row()) || !hasRoad(cars, it))
         // Two profiles' maps may give the same ids to different roads, while they are released.
         .filter(it ->
@@ -183,7 +185,10 @@ record SideWrite(
     return found.getFirst().missed().stream()
         .filter(it -> !inSomeMap.get(it.row()))
         .flatMap(it ->
-            PlacedRoad.placeWithTraffic(view, it.from(), it.to()).filter(last -> last.run() <= run).map(last -> it.takenAt(last.place())).stream());
+            PlacedRoad.placeWithTraffic(view, it.from(), it.to())
+                .filter(last -> last.run() <= run)
+                .map(last -> it.takenAt(last.place()))
+                .stream());
   }
 
   /** Ids that a row gives mean the car's road if it has one. Those of a way come from a map. */

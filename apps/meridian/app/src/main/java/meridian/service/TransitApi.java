@@ -203,6 +203,17 @@ final class TransitApi implements AutoCloseable {
       String name = Numbers.shown(call.query("timetable").orElse(""));
       return writer.refuse(new HttpError(404, "unknown_timetable", "unknown timetable " + name));
     }
+    var head =
+        new Message(
+            TransitSpace.hash(feed), message.isFull(), roads.clock.epochMillis(), ttl, List.of());
+    // The rules decide, and pass over one that is older than a dataset whose run is not known here.
+    if (served.source().isOutdated(head, message.timestamp())) {
+      return writer.reject(
+          message.updates().stream()
+              .map(it -> new Rejection(it.entity(), "a dataset with a later timestamp is in force"))
+              .toList(),
+          served.live().run);
+    }
     var intake = new Intake(served.live(), parts);
     Checked checked = check(message, intake);
     // It may be about a trip that was added by a message whose run has not finished.
@@ -211,13 +222,7 @@ final class TransitApi implements AutoCloseable {
       return link.at(call, new Freshness(false, OptionalLong.empty(), PATIENCE))
           .thenComposeAsync(fresh -> post(call, message, feed, ttl, fresh, true), writes);
     }
-    var tuple =
-        new Message(
-            TransitSpace.hash(feed),
-            message.isFull(),
-            roads.clock.epochMillis(),
-            ttl,
-            checked.entities());
+    Message tuple = head.with(checked.entities());
     Optional<ReportsRoom.Claim> claim = served.source().claimRoom(tuple, checked.bytes());
     if (claim.isEmpty()) {
       return writer.refuse(
@@ -225,7 +230,8 @@ final class TransitApi implements AutoCloseable {
               "the timetables and their reports would overfill their share of this service's heap; give it more, or use a shorter ttl"));
     }
     return CompletableFuture.completedFuture(served.live().run)
-        .thenCompose(run -> writer.save(tuple, checked.accepted(), checked.rejected(), run))
+        .thenCompose(run ->
+            writer.save(tuple, message.timestamp(), checked.accepted(), checked.rejected(), run))
         .whenComplete((reply, _) -> claim.get().endsAt(reply == null ? 0 : reply.run()));
   }
 

@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
@@ -34,6 +35,14 @@ public final class ServiceDays {
     return isUsual
         ? Arrays.binarySearch(calendar.removed(), day) < 0
         : Arrays.binarySearch(calendar.added(), day) >= 0;
+  }
+
+  /** Whether it has any day at all. */
+  public static boolean hasDay(Entry.Calendar calendar) {
+    return calendar.added().length > 0
+        || (calendar.weekdays() != 0
+            && IntStream.rangeClosed(calendar.firstDay(), calendar.lastDay())
+                .anyMatch(day -> includes(calendar, day)));
   }
 
   public static int parseDay(String text, String what) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,10 @@ class ProfileTagsTest {
           hgv=local > OO LL OO OO
           'access:conditional=no @ (weight>60 OR length>12)' > OO CC OO OO
           'access:conditional=no @ (weight<3.5)' > CC OO OO OO
+          'access:conditional=no @ weight>60; length>12' > OO CC OO OO
+          'access:conditional=no @ (weight>60 AND wet OR length>12)' > OO CC OO OO
+          oneway=yes,oneway:conditional=no @ destination > OC OC OC OO
+          oneway=yes,oneway:conditional=no @ 24/7 > OO OO OO OO
           motorcar:lanes=no|no > CC CC OO OO
           goods:lanes:forward=no > OO CO OO OO
           motorcar=no,hour_on=07:00 > OO OO OO OO
@@ -187,6 +192,32 @@ class ProfileTagsTest {
     var uses = new WayUses(ProfileFile.parse(file, "tanker.json").profile());
     assertThat(uses.of(tags("highway=primary")).orElseThrow().isClosed()).isFalse();
     assertThat(uses.of(tags("highway=primary," + tag)).orElseThrow().isClosed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          hgv=no > O C
+          hgv_articulated=no > O C
+          goods=no > C C
+          motorcar=no > C C
+          motor_vehicle=no,hgv=yes > C O
+          motor_vehicle=no,goods=yes > O C
+          maxheight:hgv=3 > O C
+          """)
+  void onlyAHeavyTruckObeysTheTagsForThose(String tags, String wanted) {
+    String file =
+        """
+        {"name":"van","like":"truck","size":{"weight":%s},"if_tagged":{"busway":"hgv"}}\
+        """;
+    assertThat(
+            Stream.of("3.5", "3.6")
+                .map(weight -> ProfileFile.parse(file.formatted(weight), "van.json").profile())
+                .map(it -> WayUse.of(tags("highway=primary," + tags), it).orElseThrow())
+                .map(it -> "" + letter(it.forward().verdict())))
+        .containsExactly(wanted.split(" "));
   }
 
   @Test

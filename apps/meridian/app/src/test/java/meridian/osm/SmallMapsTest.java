@@ -68,13 +68,21 @@ class SmallMapsTest {
   }
 
   @Test
-  void knownIssueAWalkerUsesACrossingThatIsClosedToWalkers() {
+  void aWalkerAvoidsACrossingThatIsClosedToWalkers() {
     map.node(6, 1, 5, "highway=crossing,foot=no").node(7, 0, 5, "").node(8, 9, 5, "");
     map.node(9, 1, 6, "")
         .way(1, "highway=primary,foot=no", 7, 6, 8)
         .way(2, "highway=footway", 4, 2, 6, 9)
         .way(3, "highway=footway,bridge=yes", 2, 3, 9);
-    assertThat(loadFor("foot").route(4, 9, true).path()).containsExactly(4, 2, 6, 9);
+    assertThat(loadFor("foot").route(4, 9, true).path()).containsExactly(4, 2, 3, 9);
+  }
+
+  @Test
+  void butPassesItAlongTheStreet() {
+    map.node(6, 1, 5, "highway=crossing,foot=no").node(7, 0, 5, "").node(8, 9, 5, "");
+    map.way(1, "highway=primary", 7, 6, 8).way(2, "highway=cycleway", 4, 2, 6);
+    assertThat(loadFor("foot").route(7, 8, true).path()).containsExactly(7, 6, 8);
+    assertThat(loadFor("bike").route(4, 8, true).path()).containsExactly(4, 2, 6, 8);
   }
 
   @ParameterizedTest

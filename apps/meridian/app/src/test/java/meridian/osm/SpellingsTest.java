@@ -44,6 +44,60 @@ class SpellingsTest {
     }
   }
 
+  /** A condition, with or without parentheses where they change nothing. */
+  private record Formula(String text, boolean holds, boolean isChoice) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"car", "truck", "bike", "foot"})
+  void aBanHoldsJustIfItsFormulaDoes(String name) {
+    Profile profile = ProfileFile.named(name).profile();
+    for (int round = 0; round < 2_000; round++) {
+      Formula formula = formula(3, profile.size());
+      var tags = Map.of("highway", "primary", "access:conditional", "no @ " + formula.text());
+      assertThat(WayUse.of(tags, profile).orElseThrow().isClosed())
+          .as(formula.text())
+          .isEqualTo(formula.holds());
+    }
+  }
+
+  private Formula formula(int depth, Profile.Size size) {
+    if (depth == 0 || random.nextInt(4) == 0) {
+      boolean byWeight = random.nextBoolean();
+      boolean isOver = random.nextBoolean();
+      double own = byWeight ? size.weight() : size.length();
+      double amount = 0.5 + 7 * random.nextInt(8);
+      return new Formula(
+          (byWeight ? "weight" : "length") + (isOver ? ">" : " < ") + amount,
+          own > 0 && own > amount == isOver,
+          false);
+    }
+    Formula one = formula(depth - 1, size);
+    Formula other = formula(depth - 1, size);
+    return switch (random.nextInt(3)) {
+      case 0 ->
+          new Formula(
+              enclosed(one, one.isChoice()) + " AND " + enclosed(other, other.isChoice()),
+              one.holds() && other.holds(),
+              false);
+      case 1 ->
+          new Formula(
+              enclosed(one, false) + any(List.of(" OR ", " or ")) + enclosed(other, false),
+              one.holds() || other.holds(),
+              true);
+      default ->
+          new Formula(
+              enclosed(one, one.text().contains("AND"))
+                  + "; "
+                  + enclosed(other, other.text().contains("AND")),
+              one.holds() || other.holds(),
+              true);
+    };
+  }
+
+  private String enclosed(Formula formula, boolean must) {
+    return must || random.nextBoolean() ? "(" + formula.text() + ")" : formula.text();
+  }
+
   private void spell(String key, String value, Profile profile, Map<String, String> tags) {
     switch (random.nextInt(profile.drives() ? 7 : 4)) {
       case 0 -> tags.put(key, value);

@@ -1,10 +1,5 @@
 package meridian.service;
 
-import meridian.rules.Steer;
-import meridian.index.RoadIndex;
-import meridian.index.MeridianSpace;
-import blackboard.client.Mirror;
-import blackboard.client.Space;
 import static meridian.service.FeedRig.SPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.client.Access;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.Mirror;
+import blackboard.client.Space;
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Role;
@@ -32,9 +29,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import meridian.index.MeridianSpace;
+import meridian.index.RoadIndex;
 import meridian.index.load.Loader;
 import meridian.osm.MapText;
 import meridian.osm.ProfileFile;
+import meridian.rules.Steer;
 import meridian.transit.FeedText;
 import meridian.transit.gtfs.GtfsFeed;
 import meridian.transit.store.TimetableLoader;
@@ -178,7 +178,8 @@ class FamilyTest {
     serve("twin", MEMBERS);
     Space space = MeridianSpace.open(connect("slow", MEMBERS), owner.find(SPACE).orElseThrow());
     Mirror mirror =
-        MeridianSpace.open(connect("held", MEMBERS), space.spec()).mirror(1 << 20, RoadIndex.TABLES);
+        MeridianSpace.open(connect("held", MEMBERS), space.spec())
+            .mirror(1 << 20, RoadIndex.TABLES);
     var release = new CompletableFuture<Boolean>();
     started.push(() -> release.complete(true));
     long first = mirror.latest().version();
@@ -230,7 +231,8 @@ class FamilyTest {
   }
 
   private Service serve(String token, List<String> members) throws Exception {
-    var service = new Service(connect(token, members), SPACE, Service.Options.privately(true), _ -> {});
+    var service =
+        new Service(connect(token, members), SPACE, Service.Options.privately(true), _ -> {});
     started.push(service);
     return service;
   }

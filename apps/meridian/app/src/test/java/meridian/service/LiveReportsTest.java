@@ -21,7 +21,10 @@ import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeUpdate;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import meridian.rules.transit.Report;
 import meridian.transit.FeedText;
 import meridian.transit.ReportForms;
@@ -35,6 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -54,6 +59,19 @@ class LiveReportsTest {
     FeedText text =
         FeedText.small()
             .add("stops.txt", "E,E,53,13", "F,F,53.1,13", "G,G,53.2,13", "H,H,54,13", "I,I,54.1,13")
+            .add("stops.txt", "J,J,55,13", "K,K,55.1,13", "L,L,55.2,13", "M,M,55.3,13")
+            .add("stops.txt", "west,W,-17,179.9995", "east,E,-17,-179.9995", "far,F,-17,179.9")
+            .add(
+                "trips.txt",
+                "slow,daily,one",
+                "slow,daily,two",
+                "slow,daily,three",
+                "slow,daily,isle")
+            .add(
+                "transfers.txt",
+                "from_trip_id,to_trip_id,transfer_type",
+                "one,two,4",
+                "two,three,4")
             .add("trips.txt", "slow,daily,loop", "slow,daily,often", "slow,daily,night")
             .add(
                 "stop_times.txt",
@@ -63,6 +81,14 @@ class LiveReportsTest {
                 "loop,8:30:00,8:30:00,E,4",
                 "often,7:00:00,7:00:00,H,1",
                 "often,7:10:00,7:10:00,I,2",
+                "one,8:00:00,8:00:00,J,1",
+                "one,8:10:00,8:10:00,K,2",
+                "two,8:12:00,8:12:00,K,1",
+                "two,8:20:00,8:20:00,L,2",
+                "three,8:25:00,8:25:00,L,1",
+                "three,8:30:00,8:30:00,M,2",
+                "isle,8:00:00,8:00:00,west,1",
+                "isle,8:10:00,8:10:00,far,2",
                 "night,23:00:00,23:00:00,I,1",
                 "night,23:10:00,23:10:00,H,2")
             .add("calendar_dates.txt", "service_id,date,exception_type", "daily,20260603,2")
@@ -80,7 +106,11 @@ class LiveReportsTest {
   @BeforeEach
   void forgetReports() {
     madeAt = "06:30";
-    post(true);
+    // One without a timestamp replaces any.
+    FeedMessage.Builder nothing = TransitTest.message(true);
+    nothing.getHeaderBuilder().clearTimestamp();
+    ok(client.post("feed=f", nothing.build().toByteArray()));
+    rides("A", "B");
   }
 
   @AfterAll
@@ -146,6 +176,86 @@ class LiveReportsTest {
     accept(copy, entity("old", "bus", ADDED, "10:00"));
     accept(entity("gone", "more", CANCELED, ""));
     assertThat(rides("A", "B")).containsExactly("bus 08:00-08:10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twinsInTwoMessagesAreOneVehicle(boolean isAddedFirst) {
+    FeedEntity.Builder copy = entity("new", "bus", DUPLICATED, "");
+    copy.getTripUpdateBuilder()
+        .getTripPropertiesBuilder()
+        .setTripId("more")
+        .setStartTime("10:00:00");
+    var twins = List.of(copy, entity("old", "bus", ADDED, "10:00"));
+    (isAddedFirst ? twins.reversed() : twins).forEach(this::accept);
+    assertThat(rides("A", "B")).hasSize(2);
+    accept(entity("late", "bus", SCHEDULED, "10:00", late(1, 5)));
+    assertThat(rides("A", "B")).containsExactly("bus 08:00-08:10", "bus 10:05-10:15");
+    accept(entity("gone", "more", CANCELED, ""));
+    assertThat(rides("A", "B")).containsExactly("bus 08:00-08:10");
+  }
+
+  @Test
+  void aLateVehicleBeginsItsNextTripsLateUnlessAReportSaysOtherwise() {
+    accept(entity("x", "one", SCHEDULED, "", late(1, 10)));
+    assertThat(rides("J", "M")).containsExactly("one 08:10-08:20");
+    assertThat(rides("K", "L")).containsExactly("two 08:20-08:28");
+    assertThat(rides("L", "M")).containsExactly("three 08:28-08:33");
+    accept(entity("y", "two", SCHEDULED, "", late(1, 0)));
+    assertThat(rides("J", "M")).isEmpty();
+    assertThat(rides("L", "M")).containsExactly("three 08:25-08:30");
+    post(true, entity("x", "one", SCHEDULED, "", late(1, 3)));
+    assertThat(rides("K", "L")).containsExactly("two 08:13-08:21");
+    post(true);
+    assertThat(rides("K", "L")).containsExactly("two 08:12-08:20");
+  }
+
+  @Test
+  void aRiderWalksAcrossLongitude180() {
+    for (String start : List.of("from=-179.9995,-17", "from_stop=east")) {
+      String target = "/v1/journeys?to_stop=far&depart_at=2026-06-01T07:50:00+02:00&" + start;
+      assertThat(ok(client.get(target)).at("/journeys/0/legs/1/trip").asString(""))
+          .isEqualTo("isle");
+    }
+  }
+
+  @Test
+  void theNewestOfShuffledDatasetsCounts() {
+    var minutes = new ArrayList<>(IntStream.rangeClosed(1, 12).boxed().toList());
+    Collections.shuffle(minutes, new Random(1));
+    for (int minute : minutes) {
+      JsonNode reply = postDataset("", at("07:00") + 60 * minute, minute);
+      // Without a look between them, only the rules know of the one before.
+      if (minute % 2 == 0) continue;
+      int newest = Collections.max(minutes.subList(0, minutes.indexOf(minute) + 1));
+      assertThat(rides("A", "B"))
+          .as("%s", reply)
+          .singleElement()
+          .asString()
+          .startsWith("bus 08:%02d".formatted(newest));
+    }
+    rides("A", "B");
+    assertThat(postDataset("", at("07:00"), 0).path("rejected").toString())
+        .contains("later timestamp");
+  }
+
+  @Test
+  void aWrongClockDoesNotSilenceItsFeed() throws InterruptedException {
+    long now = Instant.now().getEpochSecond();
+    postDataset("", now + 1_000_000, 1);
+    postDataset("&ttl=1", now + 1000, 2);
+    rides("A", "B");
+    while (!postDataset("", 1, 3).path("rejected").isEmpty()) {
+      Thread.sleep(100);
+    }
+    assertThat(rides("A", "B")).containsExactly("bus 08:03-08:13");
+  }
+
+  private JsonNode postDataset(String parameters, long timestamp, int minutesLate) {
+    FeedMessage.Builder message = TransitTest.message(true);
+    message.getHeaderBuilder().setTimestamp(timestamp);
+    message.addEntity(on("20260601", entity("x", "bus", SCHEDULED, "", late(1, minutesLate))));
+    return ok(client.post("feed=f" + parameters, message.build().toByteArray()));
   }
 
   @Test

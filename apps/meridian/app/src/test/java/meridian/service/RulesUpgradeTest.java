@@ -91,7 +91,10 @@ class RulesUpgradeTest {
       String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
       Process protect =
           new ProcessBuilder(
-                  launcher, "protect", "--cluster=" + rig.node.address(), "--space=" + FeedRig.SPACE)
+                  launcher,
+                  "protect",
+                  "--cluster=" + rig.node.address(),
+                  "--space=" + FeedRig.SPACE)
               .redirectErrorStream(true)
               .start();
       String said = protect.inputReader().readAllAsString();

@@ -91,7 +91,7 @@ class TimetableFaultsTest {
     load(false, "a");
     ok(client.post("feed=a", late(1)));
     var emptying = new Message(TransitSpace.hash("a"), true, 0, 600, List.of());
-    space().write(new Posting(emptying.with(List.of()), 7, 1, Optional.empty()));
+    space().write(new Posting(emptying.with(List.of()), 0, 7, 1, Optional.empty()));
     space().write(emptying);
     assertRefused("tasks have failed", "failed_tasks");
     assertThat(space().freshVersion().parked()).isEqualTo(2);
@@ -188,7 +188,8 @@ class TimetableFaultsTest {
         delays.keySet().retainAll(List.of(kept));
         delays.putAll(Map.of(one, 0, other, 0));
       } else if (event == 3) {
-        space().write(new Posting(new Message(0, false, 0, 1, List.of()), 7, 1, Optional.empty()));
+        space()
+            .write(new Posting(new Message(0, false, 0, 1, List.of()), 0, 7, 1, Optional.empty()));
         assertThat(client.get(journey(List.copyOf(delays.keySet()).getFirst())).statusCode())
             .isEqualTo(503);
         space().discardAll();

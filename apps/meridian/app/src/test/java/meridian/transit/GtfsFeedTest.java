@@ -60,6 +60,19 @@ class GtfsFeedTest {
   }
 
   @Test
+  void tripsThatNeverRunAreNamedAndAFeedOfOnlySuchIsRefused() {
+    FeedText text =
+        FeedText.small()
+            .add("calendar_dates.txt", "service_id,date,exception_type", "Daily,20260601,2")
+            .add("calendar.txt", "once,1,0,0,0,0,0,0,20260601,20260607")
+            .add("calendar_dates.txt", "once,20260601,2")
+            .replace("trips.txt", "daily,bus", "Daily,bus");
+    assertThat(read(text).remarks()).singleElement().asString().contains("line 2", "never runs");
+    text.replace("trips.txt", "daily,train", "once,train");
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("no trip ever runs");
+  }
+
+  @Test
   void aClockThatStartsAgainAtMidnightGoesOn() {
     FeedText night =
         FeedText.small()

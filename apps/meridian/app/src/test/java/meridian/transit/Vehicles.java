@@ -10,11 +10,14 @@ import com.google.transit.realtime.GtfsRealtime.TripUpdate;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeEvent;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeUpdate;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import meridian.graph.Earth;
 import meridian.transit.RandomTimetable.Trip;
 
@@ -92,7 +95,33 @@ public final class Vehicles {
     Map<String, Vehicle> all = new LinkedHashMap<>();
     planned.forEach(it -> all.put(it.vehicle().key(), it.vehicle()));
     reported.values().forEach(it -> all.put(it.key(), it));
+    Set<String> known = reported.values().stream().map(Vehicle::key).collect(Collectors.toSet());
+    Map<Integer, List<Planned>> byTrip =
+        planned.stream().collect(Collectors.groupingBy(it -> it.trip().number()));
+    var late = new ArrayDeque<>(known);
+    while (!late.isEmpty()) {
+      Vehicle first = all.get(late.remove());
+      if (first.halts().isEmpty()) continue;
+      timetable.sequels.stream()
+          .filter(it -> it.first() == first.trip())
+          .flatMap(it -> byTrip.getOrDefault(it.second(), List.of()).stream())
+          .map(it -> all.get(it.vehicle().key()))
+          .filter(it -> !known.contains(it.key()) && goesOnAs(first, it))
+          .forEach(next -> {
+            long wait = first.halts().getLast().arrival() - next.halts().getFirst().departure();
+            if (wait > 0) {
+              all.put(next.key(), heldUp(next, (int) wait));
+              late.add(next.key());
+            }
+          });
+    }
     return List.copyOf(all.values());
+  }
+
+  private static Vehicle heldUp(Vehicle it, int seconds) {
+    List<Halt> halts =
+        it.halts().stream().map(one -> late(one, one.stop(), seconds, true)).toList();
+    return new Vehicle(it.key(), it.id(), it.route(), it.trip(), halts);
   }
 
   /** The next message of a feed. */

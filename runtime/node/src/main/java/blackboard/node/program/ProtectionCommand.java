@@ -1,8 +1,8 @@
 package blackboard.node.program;
 
-import blackboard.client.SpaceInfo;
-import blackboard.client.Companions;
 import blackboard.client.Blackboard;
+import blackboard.client.Companions;
+import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,6 +1,5 @@
 package meridian.index.profile;
 
-import meridian.rules.Unreported;
 import blackboard.client.MirrorView;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.lang.ref.WeakReference;
@@ -34,6 +33,7 @@ import meridian.rules.RoadPlace;
 import meridian.rules.Shape;
 import meridian.rules.SideRoad;
 import meridian.rules.Stamp;
+import meridian.rules.Unreported;
 import org.jspecify.annotations.Nullable;
 
 /**

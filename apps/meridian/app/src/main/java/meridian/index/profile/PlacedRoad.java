@@ -1,10 +1,10 @@
 package meridian.index.profile;
 
-import java.util.Optional;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
 import meridian.graph.TrafficRow;

@@ -1,7 +1,5 @@
 package meridian.index.profile;
 
-import meridian.rules.SideReview.Due;
-import java.util.stream.Stream;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -20,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import meridian.index.RoadIndex;
 import meridian.rules.Catalog;
 import meridian.rules.FormerEdges;
@@ -30,6 +29,7 @@ import meridian.rules.LastPlaces.Spot;
 import meridian.rules.RoadPlace;
 import meridian.rules.SidePlace;
 import meridian.rules.SideReview;
+import meridian.rules.SideReview.Due;
 import meridian.rules.SideReview.Round;
 import meridian.rules.SideRoad;
 
@@ -82,7 +82,9 @@ public final class SideReviewer {
     }
     Predicate<Due> isOwn = it -> spaces.contains(car.spec().name() + it.suffix());
     inherited = left.stream().filter(isOwn.negate()).toList();
-    own = new Round(loader, served.stream().filter(isOwn.or(left::contains)).toList(), !left.isEmpty());
+    own =
+        new Round(
+            loader, served.stream().filter(isOwn.or(left::contains)).toList(), !left.isEmpty());
     if (PlacedRoad.areKeptIn(car)) {
       car.write(own);
     }

@@ -80,8 +80,7 @@ public final class TrafficRows {
     this(nodes, wanted, 0, null);
   }
 
-  private TrafficRows(
-      Nodes nodes, IntPredicate wanted, double topSpeed, @Nullable Told listener) {
+  private TrafficRows(Nodes nodes, IntPredicate wanted, double topSpeed, @Nullable Told listener) {
     this.listener = listener;
     this.topSpeed = topSpeed;
     this.tables = nodes.tables();
@@ -278,7 +277,8 @@ public final class TrafficRows {
         sorter.reject(i, unknownSegment(speed.from(), speed.to()));
         if (listener != null) {
           listener.missed.add(
-              new Missed(i, speed.from(), speed.to(), it -> weight(speed, it), stampOf(speed, stamp)));
+              new Missed(
+                  i, speed.from(), speed.to(), it -> weight(speed, it), stampOf(speed, stamp)));
         }
       } else if (speed.mayBeTurn() && isLoaded(nodes.segment(speed.to(), (long) rate))) {
         sorter.reject(

@@ -35,7 +35,7 @@ public record GtfsFeed(Timetable timetable, String digest, List<String> remarks)
                     row.text(row.has("route_short_name") ? "route_short_name" : "route_long_name"),
                     row.number("route_type", 0, Integer.MAX_VALUE)));
           });
-      var trips = new Trips(files, stops, routeIds, calendars.ids);
+      var trips = new Trips(files, stops, routeIds, calendars);
       var transfers = new Transfers(files, stops.ids, routeIds, trips);
       var timetable =
           new Timetable(

@@ -33,9 +33,11 @@ import meridian.transit.ServiceDays;
 /**
  * The trip updates of a GTFS-Realtime message. Its alerts and positions are passed over.
  *
+ * @param timestamp its header's, or 0
  * @param unreadable the entities that are not among the updates, because they are malformed
  */
-public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejection> unreadable) {
+public record RealtimeMessage(
+    boolean isFull, long timestamp, List<Update> updates, List<Rejection> unreadable) {
   /** The number of a trip's relationship that is newer than the library. */
   private static final long NEW = 8;
 
@@ -71,6 +73,7 @@ public record RealtimeMessage(boolean isFull, List<Update> updates, List<Rejecti
       var message =
           new RealtimeMessage(
               header.getIncrementality() == FeedHeader.Incrementality.FULL_DATASET,
+              header.getTimestamp(),
               new ArrayList<>(),
               new ArrayList<>());
       int callCount = 0;

@@ -50,7 +50,7 @@ final class Trips {
   private int badTimesCount;
   private TripCalls.@Nullable BadTimesException firstBadTimes;
 
-  Trips(FeedFiles files, Stops stops, Ids routes, Ids calendars) {
+  Trips(FeedFiles files, Stops stops, Ids routes, Calendars calendars) {
     this.files = files;
     this.stops = stops;
     ids = new Ids(files, FILE);
@@ -66,7 +66,7 @@ final class Trips {
                   row.text("trip_headsign").intern(),
                   routes.require(row, "route_id"),
                   row.numberOr(Entry.NONE, "direction_id", Integer.MAX_VALUE),
-                  calendars.require(row, "service_id"),
+                  calendars.ids.require(row, "service_id"),
                   new TripCalls(),
                   new IntArrayList(0)));
         });
@@ -84,6 +84,21 @@ final class Trips {
               .formatted(firstBadTimes.getMessage(), badTimesCount, drafts.size()));
     }
     if (all.isEmpty()) throw files.bad(TripCalls.FILE + " gives no trip two stops");
+    checkDays(calendars.all().stream().map(ServiceDays::hasDay).toList());
+  }
+
+  /** A service_id that is spelt in two ways leaves its trips without a day. */
+  private void checkDays(List<Boolean> hasDay) {
+    List<Draft> idle = drafts.stream().filter(it -> !hasDay.get(it.calendar())).toList();
+    if (all.stream().noneMatch(it -> hasDay.get(it.calendar()))) {
+      throw files.bad(
+          FILE,
+          idle.getFirst().line(),
+          "no trip ever runs, since the calendars give their service_id no day");
+    }
+    idle.forEach(it ->
+        files.remark(
+            FILE, it.line(), "the calendars give this service_id no day, so the trip never runs"));
   }
 
   /** A trip's place in {@link #all}, if it has one. */

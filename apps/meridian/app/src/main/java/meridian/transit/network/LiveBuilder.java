@@ -6,11 +6,13 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import meridian.graph.BadInputException;
 import meridian.heap.Sizes;
 import meridian.rules.transit.Message;
@@ -44,6 +46,7 @@ public final class LiveBuilder {
   /** Those with a detour, or about an unplanned run. */
   private final Set<Placement> unusual = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final LateVehicles lateVehicles;
   private Schedule[] schedules;
   private Live.Detours detours = new Live.Detours(List.of(), new Visits(List.of(), 0), Map.of());
   private boolean hasUnusualChanged;
@@ -54,6 +57,7 @@ public final class LiveBuilder {
 
   public LiveBuilder(Network network) {
     this.network = network;
+    lateVehicles = new LateVehicles(network);
     schedules = network.schedules.toArray(Schedule[]::new);
   }
 
@@ -63,7 +67,7 @@ public final class LiveBuilder {
 
   /** Roughly the heap that the reports take. */
   public long bytes() {
-    return bytes;
+    return bytes + (long) REPORT_BYTES * lateVehicles.count();
   }
 
   /** The same for those that have gone since the last run, which may still hold them. */
@@ -182,6 +186,10 @@ public final class LiveBuilder {
     for (var edit : edits) {
       schedules[edit.key] = schedules[edit.key].changed(edit.value.gone(), edit.value.come());
     }
+    for (var edit : edits) {
+      lateVehicles.passOn(edit.value.gone(), schedules);
+      lateVehicles.passOn(edit.value.come(), schedules);
+    }
     hasUnusualChanged = hasUnusualChanged || unusual.stream().anyMatch(this::mayHaveNewRival);
     edits.release();
     editBytes = 0;
@@ -193,9 +201,15 @@ public final class LiveBuilder {
   }
 
   private Live.Detours detours() {
+    BinaryOperator<Placement> later =
+        BinaryOperator.maxBy(Comparator.comparingLong(Placement::order));
+    Map<Placement.Subject, Placement> duplicates = new HashMap<>();
+    for (Placement each : unusual) {
+      if (each.twin() != null) duplicates.merge(each.twin(), each, later);
+    }
     Map<Placement.Subject, Placement> newest = new HashMap<>();
     for (Placement each : unusual) {
-      newest.merge(each.subject(), each, (one, other) -> one.order() > other.order() ? one : other);
+      newest.merge(duplicates.getOrDefault(each.subject(), each).subject(), each, later);
     }
     List<Schedule> own = new ArrayList<>();
     for (Placement each : newest.values()) {
@@ -204,6 +218,7 @@ public final class LiveBuilder {
         own.add(Schedule.planned(detour, null).changed(List.of(), List.of(each)));
       }
     }
+    duplicates.forEach((twin, it) -> newest.put(twin, newest.getOrDefault(it.subject(), it)));
     return new Live.Detours(own, new Visits(own, schedules.length), newest);
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param run null if it is cancelled
  * @param detour the run's own course, unless it keeps to a planned one
  * @param displaced the planned run for which this one stands, if its trip keeps only a headway
+ * @param twin the name by which an older feed adds the same run, if this one is a duplicate
  */
 record Placement(
     long order,
@@ -16,7 +17,18 @@ record Placement(
     int day,
     @Nullable Run run,
     @Nullable Course detour,
-    @Nullable Planned displaced) {
+    @Nullable Planned displaced,
+    @Nullable Subject twin) {
+  Placement(
+      long order,
+      Subject subject,
+      int day,
+      @Nullable Run run,
+      @Nullable Course detour,
+      @Nullable Planned displaced) {
+    this(order, subject, day, run, detour, displaced, null);
+  }
+
   /** The run that a report is about. */
   sealed interface Subject {}
 

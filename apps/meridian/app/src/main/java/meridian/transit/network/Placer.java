@@ -204,7 +204,8 @@ final class Placer {
     boolean keepsCourse = place != NONE && berths == course.berths();
     Course detour =
         keepsCourse ? null : new Course(part, berths, network.seats.of(part, named), new Run[0]);
-    return new Placement(order, subject, day, live(plan, day, calls), detour, displaced);
+    var twin = report.kind() == Kind.DUPLICATED ? unplanned(trip.id(), day, start) : null;
+    return new Placement(order, subject, day, live(plan, day, calls), detour, displaced, twin);
   }
 
   /** Whether an added trip shares no more than its id with a planned one. */

@@ -23,9 +23,10 @@ public final class Seats {
   /** The seat in the other trip, whose service day is so many days later. */
   public record Sequel(int seat, int days) {}
 
-  private record TripEnd(long lineage, int trip, boolean isLast) {}
+  record TripEnd(long lineage, int trip, boolean isLast) {}
 
   private final Map<TripEnd, Integer> numbers = new HashMap<>();
+  private final List<TripEnd> ends = new ArrayList<>();
   private final List<List<Sequel>> sequels = new ArrayList<>();
 
   Seats(List<Part> parts, Stops stops) {
@@ -69,6 +70,7 @@ public final class Seats {
     return numbers.computeIfAbsent(
         end,
         _ -> {
+          ends.add(end);
           sequels.add(new ArrayList<>(1));
           return NONE - sequels.size();
         });
@@ -81,6 +83,10 @@ public final class Seats {
   /** From a trip's last call they lead onward, and from its first they lead back. */
   public List<Sequel> sequels(int seat) {
     return sequels.get(NONE - 1 - seat);
+  }
+
+  TripEnd endOf(int seat) {
+    return ends.get(NONE - 1 - seat);
   }
 
   Ends of(Part part, int trip) {

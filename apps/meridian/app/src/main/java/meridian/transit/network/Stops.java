@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -15,6 +16,7 @@ import meridian.graph.Earth;
 import meridian.graph.Numbers;
 import meridian.rules.transit.Entry;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.index.ItemVisitor;
 import org.locationtech.jts.index.strtree.STRtree;
 
 /** The stops and stations of all timetables, under one numbering. */
@@ -114,11 +116,17 @@ public final class Stops {
         new Envelope(centre.longitude(), centre.longitude(), centre.latitude(), centre.latitude());
     box.expandBy(east, north);
     List<Integer> found = new ArrayList<>();
-    positions.query(
-        box,
+    ItemVisitor visitor =
         item -> {
           if (centre.metresTo(position((Integer) item)) <= metres) found.add((Integer) item);
-        });
+        };
+    positions.query(box, visitor);
+    // The rest of a box that reaches across longitude 180.
+    if (box.getMaxX() >= 180e6 || box.getMinX() <= -180e6) {
+      box.translate(box.getMaxX() >= 180e6 ? -360e6 : 360e6, 0);
+      positions.query(box, visitor);
+      return new ArrayList<>(new LinkedHashSet<>(found));
+    }
     return found;
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import meridian.heap.HeapBudget;
+import meridian.rules.transit.Dataset;
 import meridian.rules.transit.Edition;
 import meridian.rules.transit.Entry;
 import meridian.rules.transit.Message;
@@ -101,7 +102,14 @@ public final class TransitMirror implements AutoCloseable {
     mirror =
         space.mirror(
             Long.MAX_VALUE / 8,
-            List.of(Shelf.class, Page.class, Tally.class, News.class, Report.class, Feed.class));
+            List.of(
+                Shelf.class,
+                Page.class,
+                Tally.class,
+                News.class,
+                Report.class,
+                Feed.class,
+                Dataset.class));
     mirror.releaseViewsAfter(Duration.ofSeconds(1));
   }
 
@@ -274,6 +282,17 @@ public final class TransitMirror implements AutoCloseable {
    */
   public Optional<ReportsRoom.Claim> claimRoom(Message message, long bytes) {
     return room.claim(bytes, () -> replacedBytes(message));
+  }
+
+  /** Whether a newer dataset holds a message off. Any thread may ask, and may wait. */
+  public boolean isOutdated(Message message, long timestamp) {
+    return message.isFull()
+        && mirror
+            .latest()
+            .compute(it -> Optional.ofNullable(it.get(Dataset.class, Tally.KEY, message.feed())))
+            .join()
+            .filter(newest -> newest.outdates(message, timestamp))
+            .isPresent();
   }
 
   private long replacedBytes(Message message) {

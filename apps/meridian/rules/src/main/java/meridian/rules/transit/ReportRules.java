@@ -89,6 +89,7 @@ public final class ReportRules {
         .fire((message, out) -> out.emit(own.turns, new Turn(message, OptionalLong.empty())));
     rules
         .rule("take posting", rules.bag(Posting.class, keys, _ -> Tally.KEY).inOrder())
+        .with(rules.table(Dataset.class, keys, _ -> Tally.KEY, Dataset::feed).rows())
         .fire(own::queue);
     rules
         .rule("split message", own.turns)
@@ -118,12 +119,17 @@ public final class ReportRules {
         .fire((_, slot, _) -> slot.remove());
   }
 
-  private void queue(Posting posting, Out out) {
+  private void queue(Posting posting, Rows<Dataset> newest, Out out) {
+    posting.receipt().ifPresent(it -> out.emit(receipts, it.inRun(out.run())));
+    Message head = posting.head();
+    if (newest.find(head.feed()).filter(it -> it.outdates(head, posting.madeAt())).isPresent()) {
+      return;
+    }
+    if (head.isFull()) newest.put(Dataset.of(head, posting.madeAt()));
     out.emit(turns, new Turn(posting.head(), OptionalLong.empty()));
     for (int i = 0; i < posting.pieces(); i++) {
       out.emit(turns, new Turn(posting.head().sequel(), OptionalLong.of(posting.firstPiece() + i)));
     }
-    posting.receipt().ifPresent(it -> out.emit(receipts, it.inRun(out.run())));
   }
 
   private static Message withPiece(Turn turn, Rows<Piece> pieces) {
