@@ -6,5 +6,7 @@
 
   <dependencies>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-program</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
+    <dependency><groupId>io.airlift</groupId><artifactId>aircompressor-v3</artifactId><version>3.6</version></dependency>
   </dependencies>
 </project>

@@ -50,6 +50,9 @@ public enum FormatChange {
   /** In a large cluster, idle links beat seconds apart, and nodes pass their doubts on. */
   QUIET_LINKS(8),
 
+  /** Large entries, and a partition's own checkpoints, are compressed. */
+  COMPRESSION(8),
+
   /** A backup says whether its space was protected. */
   PROTECTED_COPIES(8),
 

@@ -209,6 +209,11 @@ final class Auditor {
     }
 
     @Override
+    public int plainLength(byte[] entry) {
+      return machine.plainLength(entry);
+    }
+
+    @Override
     public long weigh(byte[] entry) {
       return machine.weigh(entry);
     }
@@ -346,6 +351,12 @@ final class Auditor {
         @Override
         public long sizeBytes() {
           return first.length + image.sizeBytes();
+        }
+
+        @Override
+        public boolean mayBeCompressed() {
+          world.coverage().add("log: an image was compressed", image.mayBeCompressed() ? 1 : 0);
+          return image.mayBeCompressed();
         }
 
         @Override

@@ -1,11 +1,11 @@
 package blackboard.sim;
 
+import blackboard.core.compression.Compressed;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.store.Delta;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
-import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.util.Set;
@@ -45,7 +45,14 @@ final class LevelAudit {
   }
 
   void proposed(Group group, byte[] entry) {
-    if (allowed.isAtLeast(FormatLevel.NEWEST) || group.equals(Group.CONTROL)) {
+    if (group.equals(Group.CONTROL)) {
+      return;
+    }
+    if (EntryHeader.isCompressed(entry)) {
+      world.coverage().count("log: an entry was compressed");
+      written(Compressed.class);
+    }
+    if (allowed.isAtLeast(FormatLevel.NEWEST)) {
       return;
     }
     world.coverage().count("levels: an entry was held to " + allowed);
@@ -54,10 +61,8 @@ final class LevelAudit {
     if (format < FormatLevel.UNNAMED.number() || format > allowed.number()) {
       fail("an entry of format " + format);
     }
-    var in = new Input(entry);
-    var _ = EntryHeader.read(in);
     Delta.readAllButPatches(
-        in,
+        EntryHeader.deltaOf(entry),
         (tree, high, _, _, _) -> {
           if (tree == Trees.META && !isReleasedRow(high)) {
             fail("the row " + high + " of a partition's first tree");

@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.compression.Compressed;
 import blackboard.core.limits.Limits;
 import blackboard.core.log.Checkpoint;
 import blackboard.core.log.CheckpointReader;
@@ -65,10 +66,10 @@ final class Feed {
     memory = shared.memory();
     startNanos = loop.nanos();
     for (long each = log.checkpointIndex() + 1; each <= lastIndexAtStart; each++) {
-      unreplayedBytes += log.log().size(each);
+      unreplayedBytes += (long) Compressed.MOST_TIMES * log.log().size(each);
     }
     boolean holdsTuples = !log.log().group().equals(Group.CONTROL);
-    long fileBytes = log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L);
+    long fileBytes = log.log().checkpoint().map(Checkpoint::plainBytes).orElse(0L);
     isInLine = holdsTuples && fileBytes > 0;
     place = shared.loading().join(isInLine ? fileBytes : 0);
     whenLoaded = shared.checkup().beginLoading();
@@ -116,7 +117,7 @@ final class Feed {
     return loop.nanos() - startNanos < YOUNG_NANOS;
   }
 
-  /** The size of the entries that the log had at the start, until all have been applied. */
+  /** The most that the entries in the log at the start hold, until all have been applied. */
   long unreplayedBytes() {
     return unreplayedBytes;
   }
@@ -199,7 +200,7 @@ final class Feed {
       machine.apply(entry.body());
       return true;
     });
-    portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
+    portionBytes += machine.plainLength(entry.body()) + ENTRY_OVERHEAD_BYTES;
     if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
       endPortion();
     }

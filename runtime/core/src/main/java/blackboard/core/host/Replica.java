@@ -91,7 +91,7 @@ final class Replica implements Environment {
     owner = shared.owner();
     bypasses = new Bypasses(shared);
     group = stored.group();
-    unweighed = new UnweighedEntries(shared.room());
+    unweighed = new UnweighedEntries(shared.room(), machine);
     unapplied = new UnappliedEntries(shared.memory(), machine);
     log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(Replica::membersOf).orElse(founders);
@@ -191,7 +191,7 @@ final class Replica implements Environment {
   /** One that waits for others to catch up must not keep them from doing so. */
   private long loadingBytes() {
     return feed.isRestoring() && !feed.awaitsRoom()
-        ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L)
+        ? log.log().checkpoint().map(Checkpoint::plainBytes).orElse(0L)
         : 0;
   }
 

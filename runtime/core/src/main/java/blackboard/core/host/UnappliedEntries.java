@@ -75,10 +75,14 @@ final class UnappliedEntries {
 
   /** What the entries that are new to the replica may add to its state. */
   long weigh(Append append, long ownLastIndex) {
-    long bytes = sum(append, ownLastIndex, entry -> entry.body().length);
+    long bytes = sum(append, ownLastIndex, entry -> plainLength(entry, machine));
     return memory.couldExpectTimes(MOST_TIMES_LOGGED, bytes)
         ? bytes
         : sum(append, ownLastIndex, it -> it.kind() == Raft.DATA ? machine.weigh(it.body()) : 0);
+  }
+
+  static int plainLength(Entry entry, Machine machine) {
+    return entry.kind() == Raft.DATA ? machine.plainLength(entry.body()) : entry.body().length;
   }
 
   private static long sum(Append append, long ownLastIndex, ToLongFunction<Entry> weight) {

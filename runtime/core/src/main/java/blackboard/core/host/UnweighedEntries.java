@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.machine.Machine;
 import blackboard.core.log.Entry;
 import blackboard.core.raft.Message.Append;
 
@@ -14,6 +15,7 @@ final class UnweighedEntries {
   private static final long FREE_BYTES = 2 << 10;
 
   private final NodeRoom room;
+  private final Machine machine;
 
   /** Whether leaders may have stopped heeding its allowance since it was last current. */
   private boolean wasAway = true;
@@ -25,7 +27,8 @@ final class UnweighedEntries {
   private long refusedBytes;
   private int leader;
 
-  UnweighedEntries(NodeRoom room) {
+  UnweighedEntries(NodeRoom room, Machine machine) {
+    this.machine = machine;
     this.room = room;
   }
 
@@ -65,7 +68,7 @@ final class UnweighedEntries {
     long sum = 0;
     for (Entry entry : append.entries()) {
       if (++index > knownIndex && entry.term() < append.term()) {
-        sum += entry.body().length;
+        sum += UnappliedEntries.plainLength(entry, machine);
       }
     }
     return sum;

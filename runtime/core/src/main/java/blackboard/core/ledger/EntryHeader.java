@@ -1,5 +1,6 @@
 package blackboard.core.ledger;
 
+import blackboard.core.compression.Compressed;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
@@ -22,13 +23,16 @@ public record EntryHeader(long version, long closed) {
   /** This bit beside the format says that a {@link Cue} follows. */
   private static final int HAS_CUE = 0x40;
 
+  /** This one says that the delta is {@link Compressed}. */
+  private static final int IS_COMPRESSED = 0x20;
+
   public EntryHeader(Phase phase) {
     this(phase.version(), phase.closed());
   }
 
   public static EntryHeader read(Input in) {
     int first = in.fixedByte();
-    check(first & ~HAS_CUE);
+    check(formatIn(first));
     if ((first & HAS_CUE) != 0) {
       var _ = in.varLong();
     }
@@ -36,7 +40,46 @@ public record EntryHeader(long version, long closed) {
   }
 
   public static int formatOf(byte[] entry) {
-    return entry[0] & ~HAS_CUE;
+    return formatIn(entry[0]);
+  }
+
+  private static int formatIn(int firstByte) {
+    return firstByte & ~(HAS_CUE | IS_COMPRESSED);
+  }
+
+  public static boolean isCompressed(byte[] entry) {
+    return (entry[0] & IS_COMPRESSED) != 0;
+  }
+
+  /** An entry's delta, in whichever form it lies. */
+  public static Input deltaOf(byte[] entry) {
+    Input rest = afterHeader(entry);
+    return isCompressed(entry) ? new Input(Compressed.read(rest)) : rest;
+  }
+
+  /** The length that an entry would have if it were not compressed. */
+  public static int plainLength(byte[] entry) {
+    if (!isCompressed(entry)) {
+      return entry.length;
+    }
+    Input rest = afterHeader(entry);
+    return rest.position() + Compressed.readPlainLength(rest);
+  }
+
+  /** The entry that has been written to {@code plain}, compressed if that pays. */
+  public static byte[] compress(Output plain) {
+    int start = afterHeader(plain.array()).position();
+    var out = new Output();
+    out.fixedByte(plain.array()[0] | IS_COMPRESSED);
+    out.raw(plain.array(), 1, start - 1);
+    boolean pays = Compressed.tryToWrite(plain.array(), start, plain.size() - start, out);
+    return (pays ? out : plain).toArray();
+  }
+
+  private static Input afterHeader(byte[] entry) {
+    var in = new Input(entry);
+    var _ = read(in);
+    return in;
   }
 
   public static Cue cueOf(byte[] entry) {

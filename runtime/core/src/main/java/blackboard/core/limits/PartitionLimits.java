@@ -36,6 +36,11 @@ public record PartitionLimits(long queueBytes) {
     return Math.min(512 << 10, queueBytes / 8);
   }
 
+  /** A smaller entry costs a sync and a packet, and its bytes hardly count. */
+  public long leastCompressedBytes() {
+    return Math.min(8 << 10, queueBytes / 128);
+  }
+
   /** One piece of a partition's image. */
   public int imagePieceBytes() {
     return (int) Math.min(1 << 20, batchBytes());

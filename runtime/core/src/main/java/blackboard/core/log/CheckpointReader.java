@@ -1,5 +1,7 @@
 package blackboard.core.log;
 
+import blackboard.wire.codec.Input;
+import blackboard.core.compression.Compressed;
 import blackboard.wire.Group;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -45,11 +47,17 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
     if (!hasNext()) {
       throw new NoSuchElementException(name + " has no more pieces");
     }
-    byte[] piece = frames.next();
-    if (piece == null) {
+    boolean isCompressed =
+        checkpoint.isCompressed() && nextFrame()[0] == CheckpointWriter.COMPRESSED;
+    return isCompressed ? Compressed.read(new Input(nextFrame())) : nextFrame();
+  }
+
+  private byte[] nextFrame() {
+    byte[] payload = frames.next();
+    if (payload == null) {
       throw new DamagedException(name, frames.offset());
     }
-    return piece;
+    return payload;
   }
 
   /** Reads the whole file. */
@@ -57,7 +65,9 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
     if (!Frames.salt(name, file).equals(OptionalLong.of(checkpoint.id()))) {
       throw new DamagedException(name, 0);
     }
-    forEachRemaining(_ -> {});
+    while (hasNext()) {
+      var _ = nextFrame();
+    }
   }
 
   @Override

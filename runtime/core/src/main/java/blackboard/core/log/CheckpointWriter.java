@@ -1,5 +1,7 @@
 package blackboard.core.log;
 
+import blackboard.wire.codec.Output;
+import blackboard.core.compression.Compressed;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,10 @@ public final class CheckpointWriter {
   /** Syncing as it goes keeps a backlog of dirty pages from holding up the log's syncs. */
   private static final long SYNC_BYTES = 4 << 20;
 
+  // What precedes each piece of a compressed file. In a frame of its own, it costs no copy.
+  static final byte PLAIN = 0;
+  static final byte COMPRESSED = 1;
+
   private final GroupLog log;
   private final Disk disk;
   private final Chores chores;
@@ -20,16 +26,19 @@ public final class CheckpointWriter {
   private final byte[] meta;
   private final long id;
   private final String name;
+  private final boolean compresses;
   private volatile boolean ended;
 
   // Only background jobs use these.
   private Disk.@Nullable File file;
   private long sizeBytes;
+  private long piecesBytes;
   private long syncedBytes;
   private boolean spoiled;
 
   CheckpointWriter(
-      GroupLog log, Disk disk, Chores chores, long index, long term, byte[] meta, long id) {
+      GroupLog log, Disk disk, Chores chores, long index, long term, byte[] meta, long id, boolean compresses) {
+    this.compresses = compresses;
     this.log = log;
     this.disk = disk;
     this.chores = chores;
@@ -45,7 +54,7 @@ public final class CheckpointWriter {
     if (!ended) {
       chores.run(
           () -> {
-            if (!ended) write(piece);
+            if (!ended) write(piece, false);
           },
           _ -> written.run());
     }
@@ -61,7 +70,7 @@ public final class CheckpointWriter {
         this::seal,
         hadRoom -> {
           boolean adopted =
-              hadRoom && !ended && log.adopt(new Checkpoint(index, term, meta, sizeBytes, id));
+              hadRoom && !ended && log.adopt(new Checkpoint(index, term, meta, sizeBytes, id, piecesBytes));
           if (adopted) {
             ended = true;
           } else {
@@ -79,8 +88,12 @@ public final class CheckpointWriter {
     }
   }
 
-  /** Runs in the background. Null writes only what an empty file needs. */
-  void write(byte @Nullable [] piece) {
+  /**
+   * Runs in the background. Null writes only what an empty file needs.
+   *
+   * @param isAwaited whether a machine waits, for which a good disk is faster than compressing
+   */
+  void write(byte @Nullable [] piece, boolean isAwaited) {
     if (spoiled) {
       throw new Disk.FullException(name + " lacks a piece");
     }
@@ -89,7 +102,9 @@ public final class CheckpointWriter {
       file = disk.open(name);
     }
     FrameWriter frames = new FrameWriter(file, id, sizeBytes, ByteBuffer.allocate(4096));
-    if (piece != null) {
+    if (piece != null && compresses) {
+      addMarked(piece, isAwaited, frames);
+    } else if (piece != null) {
       frames.add(Frames.NO_BYTES, piece);
     }
     frames.flush();
@@ -101,8 +116,17 @@ public final class CheckpointWriter {
     spoiled = false;
   }
 
+  private void addMarked(byte[] piece, boolean isAwaited, FrameWriter frames) {
+    var compressed = new Output();
+    boolean pays = !isAwaited && Compressed.tryToWrite(piece, 0, piece.length, compressed);
+    frames.add(Frames.NO_BYTES, new byte[] {pays ? COMPRESSED : PLAIN});
+    frames.add(Frames.NO_BYTES, pays ? compressed.toArray() : piece);
+    // Even an empty piece must mark the file.
+    piecesBytes += Frames.HEAD_BYTES + piece.length;
+  }
+
   private void seal() {
-    write(null);
+    write(null, false);
     closeFile();
     disk.syncNames();
   }

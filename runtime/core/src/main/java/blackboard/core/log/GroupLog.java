@@ -275,7 +275,8 @@ public final class GroupLog {
           underWay.removeIf(each -> each.index == index);
           done.accept(adopted);
         };
-    CheckpointWriter target = receiveCheckpoint(index, term, meta);
+    CheckpointWriter target =
+ storage.newCheckpoint(this, index, term, meta, image.mayBeCompressed());
     shrinkage.beginCheckpoint(image.sizeBytes());
     underWay.add(new Writing(index, storage.writeImage(image, target, ended)));
     abandonBefore(checkpointIndex());
@@ -301,7 +302,7 @@ public final class GroupLog {
    */
   public CheckpointWriter receiveCheckpoint(long index, long term, byte[] meta) {
     shrinkage.beginCheckpoint(0);
-    return storage.newCheckpoint(this, index, term, meta);
+    return storage.newCheckpoint(this, index, term, meta, false);
   }
 
   boolean adopt(Checkpoint next) {
@@ -340,8 +341,9 @@ public final class GroupLog {
     return checkpoint.isPresent() ? checkpoint.get().index() : 0;
   }
 
+  /** This is plain, since the next one may not compress as well. */
   long checkpointBytes() {
-    return checkpoint.isPresent() ? checkpoint.get().sizeBytes() : 0;
+    return checkpoint.isPresent() ? checkpoint.get().plainBytes() : 0;
   }
 
   void askedForCheckpoint() {

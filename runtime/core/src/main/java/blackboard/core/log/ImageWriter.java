@@ -166,12 +166,13 @@ final class ImageWriter {
     }
 
     private void step() {
-      int count = hurried ? MOST_HURRIED_PIECES : 1;
-      chores.run(() -> writePieces(count), this::written);
+      boolean isAwaited = hurried;
+      chores.run(() -> writePieces(isAwaited), this::written);
     }
 
     /** Runs in the background, where making the piece holds up nothing else. */
-    private void writePieces(int count) {
+    private void writePieces(boolean isAwaited) {
+      int count = isAwaited ? MOST_HURRIED_PIECES : 1;
       Iterator<byte[]> source = pieces;
       stepBytes = 0;
       for (int i = 0;
@@ -179,7 +180,7 @@ final class ImageWriter {
           i++) {
         byte[] piece = source.next();
         stepBytes += piece.length;
-        target.write(piece);
+        target.write(piece, isAwaited);
       }
       more = source != null && source.hasNext();
     }

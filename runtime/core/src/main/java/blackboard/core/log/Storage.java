@@ -248,7 +248,11 @@ public final class Storage implements AutoCloseable {
 
   /** The bytes of log and checkpoints in use. */
   public long sizeBytes() {
-    return log.sizeBytes() + checkpointBytes();
+    long sum = log.sizeBytes();
+    for (GroupLog group : groups.values()) {
+      sum += group.checkpoint().map(Checkpoint::sizeBytes).orElse(0L);
+    }
+    return sum;
   }
 
   /** The most tuples that there is room for: each is in a checkpoint, with a log of thrice that. */
@@ -406,8 +410,8 @@ public final class Storage implements AutoCloseable {
     return log;
   }
 
-  CheckpointWriter newCheckpoint(GroupLog group, long index, long term, byte[] meta) {
-    return new CheckpointWriter(group, disk, chores, index, term, meta, random.nextLong());
+  CheckpointWriter newCheckpoint(GroupLog group, long index, long term, byte[] meta, boolean compresses) {
+    return new CheckpointWriter(group, disk, chores, index, term, meta, random.nextLong(), compresses);
   }
 
   ImageWriter.Copy writeImage(Image image, CheckpointWriter target, Consumer<Boolean> done) {

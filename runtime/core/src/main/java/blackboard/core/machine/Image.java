@@ -10,6 +10,11 @@ public interface Image extends AutoCloseable {
   /** Roughly the sum of the pieces' lengths. */
   long sizeBytes();
 
+  /** Whether its cluster's level lets a node compress its checkpoint. */
+  default boolean mayBeCompressed() {
+    return false;
+  }
+
   /** Says that no more pieces will be read. Until then its machine may wait for it. */
   @Override
   default void close() {}

@@ -15,6 +15,11 @@ public interface Machine {
   /** Applies a committed entry that this replica did not propose in its present term. */
   void apply(byte[] entry);
 
+  /** An entry's length before any compression. Any thread may ask. */
+  default int plainLength(byte[] entry) {
+    return entry.length;
+  }
+
   /** The most memory that an entry can add to the state. Any thread may ask. */
   default long weigh(byte[] entry) {
     return entry.length;

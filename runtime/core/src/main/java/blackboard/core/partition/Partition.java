@@ -260,9 +260,8 @@ public final class Partition implements Machine {
 
   @Override
   public void apply(byte[] entry) {
-    var in = new Input(entry);
-    moveTo(EntryHeader.read(in));
-    committed.add(in);
+    moveTo(EntryHeader.read(new Input(entry)));
+    committed.add(EntryHeader.deltaOf(entry));
     practice.hear(
         EntryHeader.cueOf(entry), storedBytes, () -> committed.hold(Purpose.SPARE_VERSION));
     // A small entry can replace much, and a pause must come before the room has gone.
@@ -272,13 +271,16 @@ public final class Partition implements Machine {
   }
 
   @Override
+  public int plainLength(byte[] entry) {
+    return EntryHeader.plainLength(entry);
+  }
+
+  @Override
   public long weigh(byte[] entry) {
-    var in = new Input(entry);
-    var _ = EntryHeader.read(in);
     TupleOverheads known = weights;
     long[] bytes = {0};
     Delta.readAllButPatches(
-        in,
+        EntryHeader.deltaOf(entry),
         (tree, _, _, _, row) -> {
           int type = Trees.typeOf(tree);
           if (row != null && known != null && type >= 0 && tree == Trees.tuples(type)) {
@@ -326,7 +328,7 @@ public final class Partition implements Machine {
   public void lead(Leadership leadership) {
     practice.dropSample();
     askForRunningRevision();
-    var log = new UncommittedEntries(leadership, committed.store(), surroundings::nanos);
+    var log = new UncommittedEntries(leadership, committed.store(), surroundings.limits(), surroundings::nanos);
     term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
     startLeaderIfRevived(term);
   }

@@ -1,5 +1,7 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.tuples.Context;
+import blackboard.wire.FormatChange;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Image;
 import blackboard.core.store.HeldState;
@@ -17,6 +19,11 @@ record StoreImage(HeldState state, int pieceBytes) implements Image {
   @Override
   public long sizeBytes() {
     return state.store().sizeBytes();
+  }
+
+  @Override
+  public boolean mayBeCompressed() {
+    return Context.levelOf(state.store()).has(FormatChange.COMPRESSION);
   }
 
   @Override

@@ -106,7 +106,7 @@ final class Take implements Leadership {
             this::nanos);
     mostProposedBytes = node.queueBytes();
     phase = Meta.of(state, spec.firstVersion()).phase();
-    log = new UncommittedEntries(this, state, this::nanos);
+    log = new UncommittedEntries(this, state, node.limits(), this::nanos);
     var room = new LeadersRoom(apart, this, new Footprint(apart.quota()));
     leader =
         new Leader(group, spec, new LeadersSurroundings(apart, room), this, log, new ReplyIndex());

@@ -1,5 +1,8 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.tuples.Context;
+import blackboard.wire.FormatChange;
+import blackboard.core.limits.PartitionLimits;
 import blackboard.core.ledger.Cue;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Leadership;
@@ -30,6 +33,7 @@ final class UncommittedEntries {
   private final Leadership leadership;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final LongSupplier clock;
+  private final PartitionLimits limits;
   private volatile Store newest;
   private int guessedBytes = 64;
   private long bytesInFlight;
@@ -39,7 +43,8 @@ final class UncommittedEntries {
   private long closed = Long.MIN_VALUE;
   private boolean workIsLeft;
 
-  UncommittedEntries(Leadership leadership, Store committed, LongSupplier clock) {
+  UncommittedEntries(Leadership leadership, Store committed, PartitionLimits limits, LongSupplier clock) {
+    this.limits = limits;
     this.clock = clock;
     this.leadership = leadership;
     this.newest = committed;
@@ -88,14 +93,19 @@ final class UncommittedEntries {
     header.write(live, cue, buffer);
     new Delta(buffer).addDifferences(newest, live);
     Store state = live.fork();
-    byte[] entry = buffer.toArray();
-    guessedBytes = Math.min(entry.length + entry.length / 4, MOST_GUESSED_BYTES);
+    // What is in flight is counted plain, since that is what its states hold.
+    int plainBytes = buffer.size();
+    boolean compresses =
+        plainBytes >= limits.leastCompressedBytes()
+            && Context.levelOf(state).has(FormatChange.COMPRESSION);
+    byte[] entry = compresses ? EntryHeader.compress(buffer) : buffer.toArray();
+    guessedBytes = Math.min(plainBytes + plainBytes / 4, MOST_GUESSED_BYTES);
     newest = state;
     workIsLeft = hasWorkLeft;
     droppedBytes += live.droppedBytes();
-    proposals.add(new Proposal(state, phase, entry.length, live.takeDropped(), clock.getAsLong()));
-    bytesInFlight += entry.length;
-    proposedBytes += entry.length;
+    proposals.add(new Proposal(state, phase, plainBytes, live.takeDropped(), clock.getAsLong()));
+    bytesInFlight += plainBytes;
+    proposedBytes += plainBytes;
     // Followers serve only snapshots, and so only an entry that closes a version is news to
     // readers.
     if (header.closed() == closed) {

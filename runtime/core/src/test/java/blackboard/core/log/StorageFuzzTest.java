@@ -26,11 +26,20 @@ class StorageFuzzTest {
 
   @Test
   void nothingAcknowledgedIsLostAndNothingDamagedIsTrusted() {
+    runTrials(false);
+  }
+
+  @Test
+  void theSameHoldsWithCompressedCheckpoints() {
+    runTrials(true);
+  }
+
+  private static void runTrials(boolean compresses) {
     LongStream.range(0, SEEDS)
         .parallel()
         .forEach(seed -> {
           try {
-            new Trial(seed).run();
+            new Trial(seed, compresses).run();
           } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("seed " + seed, failure);
           }
@@ -51,6 +60,7 @@ class StorageFuzzTest {
 
   private static final class Trial {
     private final Rig rig;
+    private final boolean compresses;
     private final SplittableRandom random;
     private final MemoryDisk disk;
     private final Map<Long, Chain> chains = new HashMap<>(Map.of(0L, Chain.EMPTY));
@@ -62,7 +72,8 @@ class StorageFuzzTest {
     private int acknowledged;
     private long counter;
 
-    Trial(long seed) {
+    Trial(long seed, boolean compresses) {
+      this.compresses = compresses;
       rig = new Rig(seed);
       random = rig.random;
       disk = rig.disk;
@@ -178,7 +189,7 @@ class StorageFuzzTest {
     private void checkpoint(GroupLog log) {
       long index = Math.max(log.checkpointIndex(), log.lastIndex() - random.nextInt(3));
       long term = log.term(index);
-      log.writeCheckpoint(index, term, body(term), Rig.image(body(term), body(-term)), _ -> note());
+      log.writeCheckpoint(index, term, body(term), Rig.image(compresses, body(term), lastPiece(term)), _ -> note());
     }
 
     private void replaceOrRemove(GroupLog log) {
@@ -190,7 +201,7 @@ class StorageFuzzTest {
       CheckpointWriter writer =
           log.receiveCheckpoint(other.index(), other.term(), body(other.term()));
       writer.add(body(other.term()), () -> {});
-      writer.add(body(-other.term()), () -> {});
+      writer.add(lastPiece(other.term()), () -> {});
       writer.finish(_ -> note());
       if (random.nextInt(4) == 0) {
         writer.abandon();
@@ -212,7 +223,7 @@ class StorageFuzzTest {
         long term = tip(log).at(log.checkpointIndex()).term();
         assertThat(log.checkpoint().get().meta()).isEqualTo(body(term));
         try (CheckpointReader pieces = log.readCheckpoint()) {
-          assertThat(pieces).toIterable().containsExactly(body(term), body(-term));
+          assertThat(pieces).toIterable().containsExactly(body(term), lastPiece(term));
         }
       }
     }
@@ -239,6 +250,15 @@ class StorageFuzzTest {
         views.put(log.group(), new View(state, log.checkpointIndex(), last, log.term(last)));
       }
       return views;
+    }
+
+    /** The first piece never shrinks, and this one does if it is long enough. */
+    private byte[] lastPiece(long term) {
+      byte[] bytes = body(-term);
+      for (int i = 0; compresses && i < bytes.length; i++) {
+        bytes[i] &= 3;
+      }
+      return bytes;
     }
 
     private static byte[] body(long term) {
