@@ -86,6 +86,7 @@ public sealed interface Edit {
   /**
    * Some entries of a child's clique have new times: those whose bits are set, in order. Without
    * times, {@code entries} holds {@link Shifts} instead, since a released type may gain no case.
+   * The times may be {@link PackedTimes packed}.
    */
   record Retimed(long child, long[] entries, Times times) implements Edit {
     static Retimed ofShifts(long child, long[] shifts) {
@@ -96,13 +97,22 @@ public sealed interface Edit {
       return times.size() == 0;
     }
 
+    /** The shifts or the times one by one, whichever form they came in. */
     Retimed unfolded() {
-      return hasShifts() ? ofShifts(child, Shifts.unfolded(entries)) : this;
+      return hasShifts()
+          ? ofShifts(child, Shifts.unfolded(entries))
+          : new Retimed(child, entries, plainTimes());
+    }
+
+    private Times plainTimes() {
+      return PackedTimes.isPacked(times)
+          ? PackedTimes.unpack(times, new Marks(entries).indexes())
+          : times;
     }
 
     /** How many entries have changed. */
     public int count() {
-      return hasShifts() ? Shifts.countTimes(Shifts.unfolded(entries)) : times.size();
+      return hasShifts() ? Shifts.countTimes(Shifts.unfolded(entries)) : new Marks(entries).count();
     }
 
     /** Returns the change that undoes this one, given the clique as it is before both. */
@@ -119,9 +129,10 @@ public sealed interface Edit {
         return clique;
       }
       Times changed = clique;
+      Times plain = plainTimes();
       int[] indexes = new Marks(entries).indexes();
       for (int i = 0; i < indexes.length; i++) {
-        changed = changed.with(indexes[i], times.get(i));
+        changed = changed.with(indexes[i], plain.get(i));
       }
       return changed;
     }

@@ -120,6 +120,7 @@ final class Worksheet {
   /** The entries of the clique that have changed, for the parent. */
   Edit.Retimed news() {
     int[] entries = changedEntries.indexes();
-    return new Edit.Retimed(shape.cell(), changedEntries.bits(), clique.at(entries));
+    Times times = PackedTimes.pack(clique.at(entries), entries, shape.real() - shape.own());
+    return new Edit.Retimed(shape.cell(), changedEntries.bits(), times);
   }
 }
