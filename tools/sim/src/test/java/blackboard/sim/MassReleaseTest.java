@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.core.ledger.EntryHeader;
 import static blackboard.sim.PlantedBugsTest.replace;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,7 +54,7 @@ class MassReleaseTest {
             new Jobs(),
             1L << 30,
             (_, machine) ->
-                watchingEntries(machine, entry -> largest[0] = Math.max(largest[0], entry.length)));
+                watchingEntries(machine, entry -> largest[0] = Math.max(largest[0], EntryHeader.plainLength(entry))));
     List<String> leases = leaseAll(script, 2 * JOBS);
     script.await(script.clients.pause(script.spec, "chore", true));
     script.runFor(SECONDS);

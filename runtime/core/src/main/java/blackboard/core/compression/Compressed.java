@@ -9,16 +9,16 @@ import blackboard.wire.codec.Since;
  * Bytes in fewer bytes (journal/half-the-bytes.md).
  *
  * <pre>
- * | plain length | frame's length | a Zstandard frame | padding |
+ * | plain length | a Zstandard frame |
  * </pre>
  */
 @Since(8)
 public final class Compressed {
   /**
-   * Whatever would shrink further is padded. So the size of a log or of a window still bounds the
+   * Whatever would shrink further stays plain. So the size of a log or of a window still bounds the
    * time and the memory that its entries take.
    */
-  public static final int MOST_TIMES = 3;
+  public static final int MOST_TIMES = 4;
 
   /** Both ends hold both forms for a while, so the rare larger ones stay as they are. */
   static final int MOST_PLAIN_BYTES = 8 << 20;
@@ -35,12 +35,12 @@ public final class Compressed {
     }
     byte[] frame = new byte[Zstandard.mostFrameBytes(length)];
     int frameBytes = Zstandard.compress(plain, offset, length, frame);
-    if (frameBytes + 2 * Integer.BYTES > length - length / LEAST_SAVED_PART) {
+    if (frameBytes + Integer.BYTES > length - length / LEAST_SAVED_PART
+        || length > MOST_TIMES * frameBytes) {
       return false;
     }
     out.unsigned(length);
-    out.bytes(frame, 0, frameBytes);
-    out.raw(new byte[Math.max(0, Math.ceilDiv(length, MOST_TIMES) - frameBytes)]);
+    out.raw(frame, 0, frameBytes);
     return true;
   }
 
@@ -56,7 +56,7 @@ public final class Compressed {
   /** The plain bytes of the form that fills the rest of the input. */
   public static byte[] read(Input in) {
     byte[] plain = new byte[readPlainLength(in)];
-    int frameBytes = in.count();
+    int frameBytes = in.remaining();
     Zstandard.decompress(in.array(), in.skip(frameBytes), frameBytes, plain);
     return plain;
   }

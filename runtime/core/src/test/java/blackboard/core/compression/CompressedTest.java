@@ -33,11 +33,10 @@ class CompressedTest {
 
       var in = new Input(out.toArray());
       byte[] inJava = new byte[Compressed.readPlainLength(in)];
-      int frameBytes = in.count();
-      Zstandard.decompressInJava(in.array(), in.position(), frameBytes, inJava);
+      Zstandard.decompressInJava(in.array(), in.position(), in.remaining(), inJava);
       assertThat(Arrays.mismatch(inJava, plain)).as("seed %d", seed).isEqualTo(-1);
     }
-    assertThat(compressed).isBetween(SEEDS / 3, SEEDS - 1);
+    assertThat(compressed).isBetween(SEEDS / 5, SEEDS - 1);
   }
 
   @Test
@@ -80,39 +79,44 @@ class CompressedTest {
         }
       }
     }
-    assertThat(refused).isGreaterThan(SEEDS / 8);
+    assertThat(refused).isGreaterThan(SEEDS / 10);
   }
 
   @Test
   void whatIsTooLargeStaysPlainAndIsNotBelieved() {
-    byte[] zeros = new byte[Compressed.MOST_PLAIN_BYTES + 1];
+    byte[] large = noise(Compressed.MOST_PLAIN_BYTES + 1, 4, new SplittableRandom(1));
+    assertThat(Compressed.tryToWrite(large, 1, large.length - 1, new Output())).isTrue();
     var out = new Output();
-    assertThat(Compressed.tryToWrite(zeros, 0, zeros.length, out)).isFalse();
-    out.unsigned(zeros.length);
-    out.raw(zeros);
+    assertThat(Compressed.tryToWrite(large, 0, large.length, out)).isFalse();
+    out.unsigned(large.length);
+    out.raw(large);
     assertThatThrownBy(() -> Compressed.read(new Input(out.toArray())))
         .isInstanceOf(MalformedException.class);
   }
 
   @Test
   void storedBytesStayReadable() {
-    // Thirty times the byte 7, as one block of a repeated byte.
-    byte[] stored = HexFormat.of().parseHex("1e" + "0a" + "28b52ffd201e" + "f3000007" + "00");
+    // Thirty times the byte 7, in one block.
+    byte[] stored = HexFormat.of().parseHex("1e" + "28b52ffd201e" + "f3000007");
     assertThat(Compressed.read(new Input(stored))).hasSize(30).containsOnly(7);
   }
 
   /** Noise of a few bits or of all, with stretches that repeat. */
   private static byte[] draw(SplittableRandom random) {
-    byte[] bytes = new byte[random.nextInt(1 << random.nextInt(1, 20))];
-    random.nextBytes(bytes);
-    int mask = (1 << random.nextInt(9)) - 1;
-    for (int i = 0; i < bytes.length; i++) {
-      bytes[i] &= (byte) mask;
-    }
+    byte[] bytes = noise(random.nextInt(1 << random.nextInt(1, 20)), random.nextInt(9), random);
     for (int repeats = random.nextInt(20); repeats > 0; repeats--) {
       int length = random.nextInt(bytes.length / 8 + 1);
       int last = bytes.length - length;
       System.arraycopy(bytes, random.nextInt(last + 1), bytes, random.nextInt(last + 1), length);
+    }
+    return bytes;
+  }
+
+  private static byte[] noise(int length, int bits, SplittableRandom random) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    for (int i = 0; i < length; i++) {
+      bytes[i] &= (byte) ((1 << bits) - 1);
     }
     return bytes;
   }

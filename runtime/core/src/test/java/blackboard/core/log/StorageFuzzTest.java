@@ -256,7 +256,7 @@ class StorageFuzzTest {
     private byte[] lastPiece(long term) {
       byte[] bytes = body(-term);
       for (int i = 0; compresses && i < bytes.length; i++) {
-        bytes[i] &= 3;
+        bytes[i] &= 15;
       }
       return bytes;
     }

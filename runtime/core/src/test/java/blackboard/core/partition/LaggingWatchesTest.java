@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.ledger.EntryHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -60,7 +61,7 @@ class LaggingWatchesTest {
     for (int idle = 0; idle < 3; ) {
       idle = leader.step() == 0 || !node.entries.isEmpty() ? 0 : idle + 1;
       for (byte[] entry : node.entries) {
-        largestEntry = Math.max(largestEntry, entry.length);
+        largestEntry = Math.max(largestEntry, EntryHeader.plainLength(entry));
         leader.committed();
       }
       node.entries.clear();

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.ledger.EntryHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -164,7 +165,7 @@ class LongTasksTest {
     for (int i = 0; i < 100 && step() <= 1; i++) {
       alone.pass(1);
     }
-    assertThat(alone.entries.stream().skip(before).map(entry -> entry.length))
+    assertThat(alone.entries.stream().skip(before).map(EntryHeader::plainLength))
         .isNotEmpty()
         .allMatch(bytes -> bytes < 256 << 10);
     assertThat(takeAll(jobs, 0)).isEqualTo(count + 1);

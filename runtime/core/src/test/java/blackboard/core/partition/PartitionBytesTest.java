@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.ledger.EntryHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -51,7 +52,7 @@ class PartitionBytesTest {
     }
     settle();
     assertThat(alone.answers).filteredOn(answer -> answer.length > 1 << 20).hasSize(40);
-    assertThat(alone.entries).allMatch(entry -> entry.length < 10 << 20);
+    assertThat(alone.entries).allMatch(entry -> EntryHeader.plainLength(entry) < 10 << 20);
   }
 
   /** No write could bring a larger one back from a backup. */

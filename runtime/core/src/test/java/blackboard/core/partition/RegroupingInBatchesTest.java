@@ -101,7 +101,7 @@ class RegroupingInBatchesTest {
       List<byte[]> entries = List.copyOf(node.entries);
       node.entries.clear();
       for (byte[] entry : entries) {
-        largestEntry = Math.max(largestEntry, entry.length);
+        largestEntry = Math.max(largestEntry, EntryHeader.plainLength(entry));
         leader.committed();
         follower.apply(entry);
         var _ = follower.step();

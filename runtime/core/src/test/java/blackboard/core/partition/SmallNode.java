@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.ledger.EntryHeader;
 import blackboard.api.Program;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.machine.Machine;
@@ -196,7 +197,7 @@ final class SmallNode {
       }
       idle = partition.step() == 0 || !alone.entries.isEmpty() ? 0 : idle + 1;
       for (byte[] entry : alone.entries) {
-        largestEntryBytes = Math.max(largestEntryBytes, entry.length);
+        largestEntryBytes = Math.max(largestEntryBytes, EntryHeader.plainLength(entry));
         partition.committed();
       }
       alone.entries.clear();
