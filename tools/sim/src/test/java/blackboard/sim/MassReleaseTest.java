@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import blackboard.core.ledger.EntryHeader;
 import static blackboard.sim.PlantedBugsTest.replace;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
 import blackboard.wire.FormatLevel;
@@ -54,7 +54,9 @@ class MassReleaseTest {
             new Jobs(),
             1L << 30,
             (_, machine) ->
-                watchingEntries(machine, entry -> largest[0] = Math.max(largest[0], EntryHeader.plainLength(entry))));
+                watchingEntries(
+                    machine,
+                    entry -> largest[0] = Math.max(largest[0], EntryHeader.plainLength(entry))));
     List<String> leases = leaseAll(script, 2 * JOBS);
     script.await(script.clients.pause(script.spec, "chore", true));
     script.runFor(SECONDS);

@@ -266,7 +266,8 @@ public final class Meridian extends MeridianProgram {
     rules.table(HelpCall.class, numbers, _ -> HelpCall.KEY, HelpCall::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     rules.table(ProfileRow.class, numbers, _ -> Catalog.KEY, ProfileRow::id);
-    // The rules of 0.7.0 would lose a held copy, leave side roads' places as they were, and misread packed times.
+    // The rules of 0.7.0 would lose a held copy, leave side roads' places as they were, and misread
+    // packed times.
     rules.dataVersion(4);
     return new Parts(
         releasing.building,

@@ -1,7 +1,7 @@
 package blackboard.core.host;
 
-import blackboard.core.machine.Machine;
 import blackboard.core.log.Entry;
+import blackboard.core.machine.Machine;
 import blackboard.core.raft.Message.Append;
 
 /**

@@ -1,8 +1,8 @@
 package blackboard.core.log;
 
-import blackboard.wire.codec.Input;
 import blackboard.core.compression.Compressed;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Input;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.NoSuchElementException;

@@ -1,7 +1,7 @@
 package blackboard.core.log;
 
-import blackboard.wire.codec.Output;
 import blackboard.core.compression.Compressed;
+import blackboard.wire.codec.Output;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,14 @@ public final class CheckpointWriter {
   private boolean spoiled;
 
   CheckpointWriter(
-      GroupLog log, Disk disk, Chores chores, long index, long term, byte[] meta, long id, boolean compresses) {
+      GroupLog log,
+      Disk disk,
+      Chores chores,
+      long index,
+      long term,
+      byte[] meta,
+      long id,
+      boolean compresses) {
     this.compresses = compresses;
     this.log = log;
     this.disk = disk;
@@ -70,7 +77,9 @@ public final class CheckpointWriter {
         this::seal,
         hadRoom -> {
           boolean adopted =
-              hadRoom && !ended && log.adopt(new Checkpoint(index, term, meta, sizeBytes, id, piecesBytes));
+              hadRoom
+                  && !ended
+                  && log.adopt(new Checkpoint(index, term, meta, sizeBytes, id, piecesBytes));
           if (adopted) {
             ended = true;
           } else {

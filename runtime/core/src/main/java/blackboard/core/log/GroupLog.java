@@ -276,7 +276,7 @@ public final class GroupLog {
           done.accept(adopted);
         };
     CheckpointWriter target =
- storage.newCheckpoint(this, index, term, meta, image.mayBeCompressed());
+        storage.newCheckpoint(this, index, term, meta, image.mayBeCompressed());
     shrinkage.beginCheckpoint(image.sizeBytes());
     underWay.add(new Writing(index, storage.writeImage(image, target, ended)));
     abandonBefore(checkpointIndex());

@@ -410,8 +410,10 @@ public final class Storage implements AutoCloseable {
     return log;
   }
 
-  CheckpointWriter newCheckpoint(GroupLog group, long index, long term, byte[] meta, boolean compresses) {
-    return new CheckpointWriter(group, disk, chores, index, term, meta, random.nextLong(), compresses);
+  CheckpointWriter newCheckpoint(
+      GroupLog group, long index, long term, byte[] meta, boolean compresses) {
+    return new CheckpointWriter(
+        group, disk, chores, index, term, meta, random.nextLong(), compresses);
   }
 
   ImageWriter.Copy writeImage(Image image, CheckpointWriter target, Consumer<Boolean> done) {

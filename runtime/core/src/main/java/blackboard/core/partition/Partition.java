@@ -328,7 +328,9 @@ public final class Partition implements Machine {
   public void lead(Leadership leadership) {
     practice.dropSample();
     askForRunningRevision();
-    var log = new UncommittedEntries(leadership, committed.store(), surroundings.limits(), surroundings::nanos);
+    var log =
+        new UncommittedEntries(
+            leadership, committed.store(), surroundings.limits(), surroundings::nanos);
     term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
     startLeaderIfRevived(term);
   }

@@ -1,11 +1,11 @@
 package blackboard.core.partition;
 
 import blackboard.core.engine.tuples.Context;
-import blackboard.wire.FormatChange;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Image;
 import blackboard.core.store.HeldState;
 import blackboard.core.store.Pieces;
+import blackboard.wire.FormatChange;
 import java.util.Iterator;
 
 /** A partition's image, whose state is counted until it is closed. */

@@ -1,15 +1,15 @@
 package blackboard.core.partition;
 
 import blackboard.core.engine.tuples.Context;
-import blackboard.wire.FormatChange;
-import blackboard.core.limits.PartitionLimits;
 import blackboard.core.ledger.Cue;
 import blackboard.core.ledger.EntryHeader;
+import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Dropped;
 import blackboard.core.store.Store;
+import blackboard.wire.FormatChange;
 import blackboard.wire.codec.Output;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -43,7 +43,8 @@ final class UncommittedEntries {
   private long closed = Long.MIN_VALUE;
   private boolean workIsLeft;
 
-  UncommittedEntries(Leadership leadership, Store committed, PartitionLimits limits, LongSupplier clock) {
+  UncommittedEntries(
+      Leadership leadership, Store committed, PartitionLimits limits, LongSupplier clock) {
     this.limits = limits;
     this.clock = clock;
     this.leadership = leadership;

@@ -189,7 +189,8 @@ class StorageFuzzTest {
     private void checkpoint(GroupLog log) {
       long index = Math.max(log.checkpointIndex(), log.lastIndex() - random.nextInt(3));
       long term = log.term(index);
-      log.writeCheckpoint(index, term, body(term), Rig.image(compresses, body(term), lastPiece(term)), _ -> note());
+      log.writeCheckpoint(
+          index, term, body(term), Rig.image(compresses, body(term), lastPiece(term)), _ -> note());
     }
 
     private void replaceOrRemove(GroupLog log) {

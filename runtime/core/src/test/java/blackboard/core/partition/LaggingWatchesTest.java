@@ -1,10 +1,10 @@
 package blackboard.core.partition;
 
-import blackboard.core.ledger.EntryHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.core.channel.Outgoing;
+import blackboard.core.ledger.EntryHeader;
 import blackboard.program.TupleType;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;

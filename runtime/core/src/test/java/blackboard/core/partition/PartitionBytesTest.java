@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.ledger.EntryHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -10,6 +9,7 @@ import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.ledger.EntryHeader;
 import blackboard.core.progress.Phase;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;

@@ -1,8 +1,8 @@
 package blackboard.core.partition;
 
-import blackboard.core.ledger.EntryHeader;
 import blackboard.api.Program;
 import blackboard.core.channel.Outgoing;
+import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Machine;
 import blackboard.program.TupleType;
 import blackboard.wire.Group;
