@@ -79,3 +79,9 @@ Once compressed they hardly differ, so the plainest was built: no bit, and one g
 A log's budget, a window and a follower's room are all counted in bytes, and a megabyte of zeros compresses to forty. So no entry may stand for more than four times its bytes.
 The first design padded such entries up to the bound ("Compress large entries and checkpoints"). That gains on very regular data, but two of the first 64 simulated drills then failed, since their filler no longer filled a disk or a log.
 The others passed on a third of their load. Such data now stays plain, exactly as in 0.7.0.
+
+## A field that would have lost a folder
+
+At first the log's record of a checkpoint gained a field for its plain size, as [any record may](../docs/internals/formats.md#later-fields). All simulations passed, since they run one build.
+The last step of the rolling upgrade starts 0.7.0 on a finalized folder. It took the record for damage, and deleted every checkpoint and segment. Started so on all nodes by mistake, it would have lost everything.
+A compressed checkpoint now has a version of its own in its prologue, at which 0.7.0 stops before it has changed anything. Its plain size is counted by the start that checks it.

@@ -355,7 +355,9 @@ final class Auditor {
 
         @Override
         public boolean mayBeCompressed() {
-          world.coverage().add("log: an image was compressed", image.mayBeCompressed() ? 1 : 0);
+          if (image.mayBeCompressed()) {
+            levels.compressed("an image");
+          }
           return image.mayBeCompressed();
         }
 

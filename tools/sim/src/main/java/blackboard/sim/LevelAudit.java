@@ -44,13 +44,17 @@ final class LevelAudit {
     }
   }
 
+  void compressed(String what) {
+    world.coverage().count("log: " + what + " was compressed");
+    written(Compressed.class);
+  }
+
   void proposed(Group group, byte[] entry) {
     if (group.equals(Group.CONTROL)) {
       return;
     }
     if (EntryHeader.isCompressed(entry)) {
-      world.coverage().count("log: an entry was compressed");
-      written(Compressed.class);
+      compressed("an entry");
     }
     if (allowed.isAtLeast(FormatLevel.NEWEST)) {
       return;

@@ -2,7 +2,6 @@ package blackboard.core.host;
 
 import blackboard.core.compression.Compressed;
 import blackboard.core.limits.Limits;
-import blackboard.core.log.Checkpoint;
 import blackboard.core.log.CheckpointReader;
 import blackboard.core.log.Entry;
 import blackboard.core.machine.Image;
@@ -69,7 +68,7 @@ final class Feed {
       unreplayedBytes += (long) Compressed.MOST_TIMES * log.log().size(each);
     }
     boolean holdsTuples = !log.log().group().equals(Group.CONTROL);
-    long fileBytes = log.log().checkpoint().map(Checkpoint::plainBytes).orElse(0L);
+    long fileBytes = log.log().checkpointBytes();
     isInLine = holdsTuples && fileBytes > 0;
     place = shared.loading().join(isInLine ? fileBytes : 0);
     whenLoaded = shared.checkup().beginLoading();

@@ -82,7 +82,9 @@ final class ImageSender {
     Checkpoint saved = log.log().checkpoint().filter(it -> it.index() >= index).orElse(null);
     if (saved != null) {
       index = saved.index();
-      var file = new SavedImage(log.log().readCheckpoint(), saved.plainBytes(), this::inBackground);
+      var file =
+          new SavedImage(
+              log.log().readCheckpoint(), log.log().checkpointBytes(), this::inBackground);
       offer(new Feed.Frozen(index, saved.term(), Replica.membersOf(saved), file));
     } else if (storage.full().isPresent()) {
       end(false);

@@ -190,9 +190,7 @@ final class Replica implements Environment {
 
   /** One that waits for others to catch up must not keep them from doing so. */
   private long loadingBytes() {
-    return feed.isRestoring() && !feed.awaitsRoom()
-        ? log.log().checkpoint().map(Checkpoint::plainBytes).orElse(0L)
-        : 0;
+    return feed.isRestoring() && !feed.awaitsRoom() ? log.log().checkpointBytes() : 0;
   }
 
   /** What it is reading from its own disk, if no leader has said how much memory that will take. */

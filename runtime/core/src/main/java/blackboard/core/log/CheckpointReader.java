@@ -6,7 +6,6 @@ import blackboard.wire.codec.Input;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.OptionalLong;
 
 /**
  * A checkpoint's pieces, read from its file. It may be handed to any one thread, and goes on
@@ -19,6 +18,9 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
   private final Checkpoint checkpoint;
   private final Disk.File file;
   private final FrameReader frames;
+
+  /** This is 0 until it is first needed, so that opening reads nothing. */
+  private int version;
 
   CheckpointReader(Disk disk, Group group, Checkpoint checkpoint) {
     this.name = name(group, checkpoint.id());
@@ -47,9 +49,19 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
     if (!hasNext()) {
       throw new NoSuchElementException(name + " has no more pieces");
     }
-    boolean isCompressed =
-        checkpoint.isCompressed() && nextFrame()[0] == CheckpointWriter.COMPRESSED;
-    return isCompressed ? Compressed.read(new Input(nextFrame())) : nextFrame();
+    return nextIsCompressed() ? Compressed.read(new Input(nextFrame())) : nextFrame();
+  }
+
+  /** Takes the frame that says so, if the file has those. */
+  private boolean nextIsCompressed() {
+    if (version == 0) {
+      readVersion();
+    }
+    return version == Frames.COMPRESSED_VERSION && nextFrame()[0] == CheckpointWriter.COMPRESSED;
+  }
+
+  private void readVersion() {
+    version = Frames.version(name, file, checkpoint.id());
   }
 
   private byte[] nextFrame() {
@@ -60,14 +72,16 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
     return payload;
   }
 
-  /** Reads the whole file. */
-  void check() {
-    if (!Frames.salt(name, file).equals(OptionalLong.of(checkpoint.id()))) {
-      throw new DamagedException(name, 0);
-    }
+  /** Reads the whole file, and returns the length that it would have with plain pieces. */
+  long check() {
+    readVersion();
+    long plainBytes = checkpoint.sizeBytes();
     while (hasNext()) {
-      var _ = nextFrame();
+      boolean isCompressed = nextIsCompressed();
+      byte[] piece = nextFrame();
+      plainBytes += isCompressed ? Compressed.readPlainLength(new Input(piece)) - piece.length : 0;
     }
+    return plainBytes;
   }
 
   @Override

@@ -32,7 +32,7 @@ public final class CheckpointWriter {
   // Only background jobs use these.
   private Disk.@Nullable File file;
   private long sizeBytes;
-  private long piecesBytes;
+  private long sparedBytes;
   private long syncedBytes;
   private boolean spoiled;
 
@@ -79,7 +79,8 @@ public final class CheckpointWriter {
           boolean adopted =
               hadRoom
                   && !ended
-                  && log.adopt(new Checkpoint(index, term, meta, sizeBytes, id, piecesBytes));
+                  && log.adopt(
+                      new Checkpoint(index, term, meta, sizeBytes, id), sizeBytes + sparedBytes);
           if (adopted) {
             ended = true;
           } else {
@@ -110,7 +111,8 @@ public final class CheckpointWriter {
     if (file == null) {
       file = disk.open(name);
     }
-    FrameWriter frames = new FrameWriter(file, id, sizeBytes, ByteBuffer.allocate(4096));
+    int version = compresses ? Frames.COMPRESSED_VERSION : Frames.VERSION;
+    FrameWriter frames = new FrameWriter(file, version, id, sizeBytes, ByteBuffer.allocate(4096));
     if (piece != null && compresses) {
       addMarked(piece, isAwaited, frames);
     } else if (piece != null) {
@@ -130,8 +132,7 @@ public final class CheckpointWriter {
     boolean pays = !isAwaited && Compressed.tryToWrite(piece, 0, piece.length, compressed);
     frames.add(Frames.NO_BYTES, new byte[] {pays ? COMPRESSED : PLAIN});
     frames.add(Frames.NO_BYTES, pays ? compressed.toArray() : piece);
-    // Even an empty piece must mark the file.
-    piecesBytes += Frames.HEAD_BYTES + piece.length;
+    sparedBytes += pays ? piece.length - compressed.size() : 0;
   }
 
   private void seal() {

@@ -13,12 +13,16 @@ final class FrameWriter {
 
   /** Starts at an offset; at 0, with the prologue. */
   FrameWriter(Disk.File file, long salt, long offset, ByteBuffer scratch) {
+    this(file, Frames.VERSION, salt, offset, scratch);
+  }
+
+  FrameWriter(Disk.File file, int version, long salt, long offset, ByteBuffer scratch) {
     this.file = file;
     this.salt = salt;
     this.gathered = scratch.clear();
     this.writtenOffset = offset;
     if (offset == 0) {
-      gathered.put(Frames.prologue(salt));
+      gathered.put(Frames.prologue(version, salt));
     }
   }
 

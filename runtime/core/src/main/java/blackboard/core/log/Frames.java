@@ -1,6 +1,7 @@
 package blackboard.core.log;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 
@@ -18,36 +19,59 @@ import java.util.zip.CRC32C;
  */
 final class Frames {
   static final int VERSION = 1;
+
+  /**
+   * That of a compressed checkpoint. A release that cannot read it then stops and changes nothing,
+   * whereas it would take a new field in the log for damage, and cut the log there.
+   */
+  static final int COMPRESSED_VERSION = 8;
+
   static final int PROLOGUE_BYTES = 20;
   static final int HEAD_BYTES = 12;
   static final byte[] NO_BYTES = {};
 
   private static final int MAGIC = 0x42424446; // "BBDF"
 
+  private record Prologue(int version, long salt) {}
+
   private Frames() {}
 
-  static ByteBuffer prologue(long salt) {
+  static ByteBuffer prologue(int version, long salt) {
     ByteBuffer bytes = ByteBuffer.allocate(PROLOGUE_BYTES);
-    bytes.putInt(MAGIC).putInt(VERSION).putLong(salt);
+    bytes.putInt(MAGIC).putInt(version).putLong(salt);
     return bytes.putInt(checksum(bytes.array(), PROLOGUE_BYTES - Integer.BYTES)).flip();
   }
 
-  /** The file's salt, or empty if its prologue is damaged. Throws for another version's file. */
+  /** The file's salt, or empty if its prologue is damaged. */
   static OptionalLong salt(String name, Disk.File file) {
+    return readPrologue(name, file).stream().mapToLong(Prologue::salt).findAny();
+  }
+
+  /** The version of a file that must have this salt. */
+  static int version(String name, Disk.File file, long salt) {
+    return readPrologue(name, file)
+        .filter(it -> it.salt() == salt)
+        .orElseThrow(() -> new DamagedException(name, 0))
+        .version();
+  }
+
+  /** Throws for a file of an unknown version. */
+  private static Optional<Prologue> readPrologue(String name, Disk.File file) {
     ByteBuffer bytes = ByteBuffer.allocate(PROLOGUE_BYTES);
     file.read(0, bytes);
     int checked = PROLOGUE_BYTES - Integer.BYTES;
     if (bytes.hasRemaining()
         || bytes.getInt(0) != MAGIC
         || bytes.getInt(checked) != checksum(bytes.array(), checked)) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
-    if (bytes.getInt(4) != VERSION) {
+    int version = bytes.getInt(4);
+    if (version != VERSION && version != COMPRESSED_VERSION) {
       throw new IllegalStateException(
-          "%s has format %d and this build reads format %d; run the build that wrote it"
-              .formatted(name, bytes.getInt(4), VERSION));
+          "%s has format %d and this build reads %d and %d; run the build that wrote it"
+              .formatted(name, version, VERSION, COMPRESSED_VERSION));
     }
-    return OptionalLong.of(bytes.getLong(8));
+    return Optional.of(new Prologue(version, bytes.getLong(8)));
   }
 
   static int checksum(byte[] bytes, int length) {

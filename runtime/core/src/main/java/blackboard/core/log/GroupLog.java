@@ -32,6 +32,7 @@ public final class GroupLog {
   private boolean sure;
   private byte[] state;
   private Optional<Checkpoint> checkpoint;
+  private long checkpointBytes;
   private long releasedIndex;
   private long firstCachedIndex;
   private long retainedIndex = Long.MAX_VALUE;
@@ -53,7 +54,8 @@ public final class GroupLog {
 
   private boolean removed;
 
-  GroupLog(Storage storage, LogRecord.Replica replica, EntryIndex entries) {
+  GroupLog(Storage storage, LogRecord.Replica replica, EntryIndex entries, long checkpointBytes) {
+    this.checkpointBytes = checkpointBytes;
     this.storage = storage;
     this.group = replica.group();
     this.bootId = replica.bootId();
@@ -252,6 +254,14 @@ public final class GroupLog {
     return checkpoint;
   }
 
+  /**
+   * Its checkpoint's size without compression, or 0. Memory and the disk are both planned by that,
+   * since the next checkpoint may not compress as well.
+   */
+  public long checkpointBytes() {
+    return checkpointBytes;
+  }
+
   /** Opens the checkpoint, which must exist. */
   public CheckpointReader readCheckpoint() {
     return new CheckpointReader(storage.disk(), group, checkpoint.orElseThrow());
@@ -305,7 +315,7 @@ public final class GroupLog {
     return storage.newCheckpoint(this, index, term, meta, false);
   }
 
-  boolean adopt(Checkpoint next) {
+  boolean adopt(Checkpoint next, long plainBytes) {
     if (removed || (checkpoint.isPresent() && next.index() <= checkpointIndex())) {
       return false;
     }
@@ -319,6 +329,7 @@ public final class GroupLog {
     }
     Optional<Checkpoint> old = checkpoint;
     checkpoint = Optional.of(next);
+    checkpointBytes = plainBytes;
     shrinkage.adoptCheckpoint();
     unansweredRequests = 0;
     abandonBefore(next.index());
@@ -339,11 +350,6 @@ public final class GroupLog {
 
   long checkpointIndex() {
     return checkpoint.isPresent() ? checkpoint.get().index() : 0;
-  }
-
-  /** This is plain, since the next one may not compress as well. */
-  long checkpointBytes() {
-    return checkpoint.isPresent() ? checkpoint.get().plainBytes() : 0;
   }
 
   void askedForCheckpoint() {

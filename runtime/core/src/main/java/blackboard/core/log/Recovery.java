@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class Recovery {
     final EntryIndex entries = new EntryIndex();
     LogRecord.Replica replica;
     boolean isCutBack;
+    long plainCheckpointBytes;
 
     Found(LogRecord.Replica replica) {
       this.replica = replica;
@@ -483,7 +485,7 @@ public final class Recovery {
     Found found = groups.get(listed.group());
     if (found != null
         && found.replica.checkpoint().map(it -> it.index() < newer.index()).orElse(true)
-        && faultIn(listed.group(), newer).isEmpty()) {
+        && faultIn(listed.group(), newer, _ -> {}).isEmpty()) {
       LogRecord.Replica old = found.replica;
       boolean goesOn =
           found.entries.last() > newer.index() && found.entries.term(newer.index()) == newer.term();
@@ -502,7 +504,10 @@ public final class Recovery {
   private void checkWhole(Found found) {
     LogRecord.Replica replica = found.replica;
     EntryIndex entries = found.entries;
-    Optional<String> fault = replica.checkpoint().flatMap(c -> faultIn(replica.group(), c));
+    Optional<String> fault =
+        replica
+            .checkpoint()
+            .flatMap(c -> faultIn(replica.group(), c, bytes -> found.plainCheckpointBytes = bytes));
     if (fault.isPresent()) {
       damage.add(fault.get());
       found.isCutBack = true;
@@ -522,13 +527,13 @@ public final class Recovery {
     }
   }
 
-  private Optional<String> faultIn(Group group, Checkpoint checkpoint) {
+  private Optional<String> faultIn(Group group, Checkpoint checkpoint, LongConsumer plainBytes) {
     String name = CheckpointReader.name(group, checkpoint.id());
     if (!names.contains(name)) {
       return Optional.of(name + " is missing");
     }
     try (CheckpointReader reader = new CheckpointReader(disk, group, checkpoint)) {
-      reader.check();
+      plainBytes.accept(reader.check());
       return Optional.empty();
     } catch (DamagedException damaged) {
       return Optional.of(String.valueOf(damaged.getMessage()));

@@ -101,7 +101,8 @@ final class Rewriter {
     try (Disk.File source = disk.open(from);
         Disk.File target = disk.open(to)) {
       var read = new FrameReader(source, salt, Frames.PROLOGUE_BYTES, endOffset, BUFFER_BYTES);
-      var written = new FrameWriter(target, salt, 0, ByteBuffer.allocate(BUFFER_BYTES));
+      int version = Frames.version(from, source, salt);
+      var written = new FrameWriter(target, version, salt, 0, ByteBuffer.allocate(BUFFER_BYTES));
       while (read.offset() < endOffset) {
         byte[] payload = read.next();
         if (payload == null) {

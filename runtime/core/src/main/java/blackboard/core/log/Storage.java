@@ -218,7 +218,7 @@ public final class Storage implements AutoCloseable {
     if (found == null) {
       var empty =
           new LogRecord.Replica(group, newBootId(false), false, new byte[0], Optional.empty(), 0);
-      found = new GroupLog(this, empty, new EntryIndex());
+      found = new GroupLog(this, empty, new EntryIndex(), 0);
       groups.put(group, found);
       log.append(empty);
     }
@@ -454,7 +454,7 @@ public final class Storage implements AutoCloseable {
                 replica.checkpoint(),
                 0);
       }
-      var group = new GroupLog(this, replica, found.entries);
+      var group = new GroupLog(this, replica, found.entries, found.plainCheckpointBytes);
       if (doubt.isPresent() && recovered.loss().isEmpty()) {
         group.noteReboot(new GroupLog.Boot(found.replica.bootId(), found.replica.sure()));
       }
