@@ -333,8 +333,7 @@ class PausesOnlyDelayTest {
     }
   }
 
-  @Test
-  void aTakeAtAnotherKeyLeavesAPausedTimersTriggersButNotThoseOfAPausedExpiry() {
+  private void askForHelpDuringAPause() {
     script = new Script(3, 2, new Helpers());
     pause(script.space, "alarm", true);
     pause(script.space, "expire Job", true);
@@ -343,6 +342,11 @@ class PausesOnlyDelayTest {
     script.runFor(10 * SECONDS);
     script.await(script.space.write(IntStream.range(-1, 11).mapToObj(Visit::new).toList()));
     script.runFor(5 * SECONDS);
+  }
+
+  @Test
+  void aTakeAtAnotherKeyLeavesAPausedTimersTriggersButNotThoseOfAPausedExpiry() {
+    askForHelpDuringAPause();
     assertThat(all(script.space, Done.class))
         .extracting(Done::id)
         .containsExactlyInAnyOrder(0L, 2L, 4L, 6L, 8L, 10L);
@@ -352,7 +356,7 @@ class PausesOnlyDelayTest {
 
   @Test
   void knownIssueAtTheResumeAnotherPartitionsTakeCanComeFirst() {
-    aTakeAtAnotherKeyLeavesAPausedTimersTriggersButNotThoseOfAPausedExpiry();
+    askForHelpDuringAPause();
     pause(script.space, "alarm", false);
     script.runFor(5 * SECONDS);
     assertThat(all(script.space, Done.class))
