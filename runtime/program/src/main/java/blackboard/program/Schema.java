@@ -199,7 +199,7 @@ public final class Schema {
 
   /** None unless the type, declared or not, has gained fields since it began. */
   public @Nullable AddedFields addedFields(int type) {
-    return addedFields[type];
+    return type >= 0 && type < addedFields.length ? addedFields[type] : null;
   }
 
   public @Nullable TupleType type(String name) {

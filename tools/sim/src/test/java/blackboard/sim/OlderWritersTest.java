@@ -1,5 +1,11 @@
 package blackboard.sim;
 
+import java.util.concurrent.CompletableFuture;
+import blackboard.client.streams.Appender;
+import java.util.Random;
+import blackboard.client.Match;
+import blackboard.client.AsyncSpace;
+import blackboard.api.Keys;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +76,84 @@ class OlderWritersTest {
     assertThat(script.readAll(Van.class)).containsExactly(TIPPED);
     script.await(script.space.write(new Old.Van(1, List.of())));
     assertThat(script.readAll(Van.class)).containsExactly(new Van(1, List.of()));
+  }
+
+  record Change(long id, long low) {}
+
+  enum Pace {
+    RUNS,
+    TIERS,
+    TIERS_IN_ANY_ORDER;
+
+    Keys<Long> keys(Rules rules) {
+      if (this == RUNS) {
+        rules.inRuns();
+        return rules.ranged(4);
+      }
+      var tiers = rules.inTiers(1, 1);
+      if (this == TIERS_IN_ANY_ORDER) tiers.inAnyOrder();
+      return tiers.across(4);
+    }
+  }
+
+  record Open(Pace pace) implements Program {
+    record Limit(long id, long high) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.table(Open.Limit.class, pace.keys(rules), Open.Limit::id);
+    }
+  }
+
+  record Limit(long id, long high, long low) {
+    Limit {
+      if (low > high) throw new IllegalArgumentException("high is too low");
+    }
+  }
+
+  record Bounded(Pace pace) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = pace.keys(rules);
+      var limits = rules.table(Limit.class, keys, Limit::id);
+      rules
+          .rule("change", rules.bag(Change.class, keys, Change::id))
+          .with(limits.existing(Change::id))
+          .fire((it, row, _) -> row.set(new Limit(it.id, Math.max(row.get().high, it.low), it.low)));
+    }
+  }
+
+  private static CompletableFuture<?> append(Script script, long position, Record row) {
+    var batch = script.await(Appender.open(script.space, "topic")).batch(position, position + 1);
+    batch.add(position, _ -> row);
+    return batch.save();
+  }
+
+  /** Rules raise and lower the added field while an older client writes the other. */
+  @ParameterizedTest
+  @EnumSource(Pace.class)
+  void inRunsAWriteThatLeavesAFieldOutIsRefusedOrTakesEffect(Pace pace) {
+    Script script = new Script(3, 4, new Open(pace));
+    AsyncSpace newer = script.deploy(new Bounded(pace));
+    for (long id = 0; id < 4; id++) script.await(newer.write(new Limit(id, 9, 0)));
+    var random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 80; i++) {
+      long id = random.nextInt(4);
+      long high = random.nextInt(10);
+      script.await(newer.write(new Change(id, random.nextInt(10))));
+      var older = new Open.Limit(id, high);
+      CompletableFuture<?> write = i % 2 == 0 ? script.space.write(older) : append(script, i, older);
+      if (script.await(write.handle((_, failure) -> failure == null))) {
+        Limit row = script.await(newer.read(Match.of(Limit.class).at(id))).orElseThrow();
+        assertThat(row.high).isEqualTo(Math.max(high, row.low));
+      } else {
+        assertThat(write.exceptionNow()).hasMessageContaining("high is too low");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 70);
+    assertThat(script.await(newer.parked(9)).tasks()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.program.Schema;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
@@ -34,6 +35,7 @@ final class Attempts {
   private final SearchRoom searchRoom;
   private final Watches watches;
   private final Supplier<LeaderInspection> inspection;
+  private final LeastRuns leastRuns = new LeastRuns();
   private long replyBytes;
 
   Attempts(
@@ -163,8 +165,16 @@ final class Attempts {
     if (call.heldTooLong) {
       leases.spare(change, call.earliestMillis);
     }
-    if (changes.order().holdsBack(call, change, turn.engine().schema().inRuns())) {
+    Schema schema = turn.engine().schema();
+    Long leastRun = leastRuns.of(change.id());
+    if (leastRun != null) {
+      if (!turn.admitsRun() || ledger.version() < leastRun) return awaitRun(call, change, turn);
+      leastRuns.forget(change.id());
+    } else if (changes.order().holdsBack(call, change, schema.inRuns())) {
       return new Outcome.AwaitsVersion();
+    } else if (OlderWriters.rulesMaySpoil(change, schema) || isAtAdmission(change, turn)) {
+      leastRuns.note(change.id(), changes.order().run());
+      return awaitRun(call, change, turn);
     }
     long before = unchargedBytes();
     Outcome outcome = changes.make(change, turn);
@@ -177,6 +187,11 @@ final class Attempts {
     answerOnce(call, change.id(), reply, turn.engine());
     chargeSince(before);
     return ANSWERED;
+  }
+
+  /** For a write that has waited for this run, and whose least run has been forgotten. */
+  private static boolean isAtAdmission(Request.Change change, Turn turn) {
+    return turn.admitsRun() && Changes.joinsNextRun(change);
   }
 
   /**

@@ -1,5 +1,10 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.Request;
+import blackboard.wire.codec.PlainRecords;
+import blackboard.wire.space.Tuple;
+import blackboard.core.store.Row;
+import java.util.function.Predicate;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
@@ -57,9 +62,47 @@ final class OlderWriters {
     if (store.sizeBytes(Trees.INBOX) > ALWAYS_READ_BYTES && check.objection(written).isEmpty()) {
       return;
     }
-    check.foreseeWaitingEdits(written.stream().map(Place::of).collect(Collectors.toSet()));
+    requireSoundRowsAfter(_ -> true, written, store, schema);
+  }
+
+  /** The same, exactly, if only some rows of the inbox come between. */
+  static void requireSoundRowsAfter(
+      Predicate<Row> comesFirst, List<Parcel> written, Store store, Schema schema) {
+    var check = new OlderWriters(store, schema);
+    check.foreseeWaitingEdits(
+        comesFirst, written.stream().map(Place::of).collect(Collectors.toSet()));
     Optional<String> objection = check.objection(written);
     if (objection.isPresent()) throw new Refusal(Reply.Why.CONFLICT, objection.get());
+  }
+
+  /**
+   * Whether a task could still change a row so that a write no longer fits it. Such a write can be
+   * confirmed only as its run is admitted.
+   */
+  static boolean rulesMaySpoil(Request.Change change, Schema schema) {
+    if (!schema.inRuns()) return false;
+    List<Tuple> written =
+        switch (change) {
+          case Request.Write it -> it.tuples();
+          case Request.Append it -> it.tuples();
+          default -> List.of();
+        };
+    int safeType = -1;
+    for (Tuple tuple : written) {
+      AddedFields added = schema.addedFields(tuple.type());
+      if (added == null || tuple.type() == safeType || added.isWhole(tuple.bytes())) continue;
+      TupleType type = schema.type(tuple.type());
+      if (type != null
+          && !type.isBag()
+          && (added.hasExtensions() || !PlainRecords.arePlain(type.recordClass()))
+          && schema.rules().stream()
+              .flatMap(it -> it.inputs().stream())
+              .anyMatch(it -> it.type().equals(type))) {
+        return true;
+      }
+      safeType = tuple.type();
+    }
+    return false;
   }
 
   /** Parks a confirmed write under a number if it would spoil its row, and says whether it did. */
@@ -80,12 +123,14 @@ final class OlderWriters {
   }
 
   /** Starts over, with some rows as the writes and removals that wait for a run will leave them. */
-  private void foreseeWaitingEdits(Set<Place> places) {
+  private void foreseeWaitingEdits(Predicate<Row> comesFirst, Set<Place> places) {
     changed.clear();
     store.scan(
         Trees.INBOX,
         waiting -> {
-          if (Inbox.isFromClients(waiting)) foresee(Edit.CODEC.decode(waiting.bytes()), places);
+          if (Inbox.isFromClients(waiting) && comesFirst.test(waiting)) {
+ foresee(Edit.CODEC.decode(waiting.bytes()), places);
+}
           return true;
         });
   }

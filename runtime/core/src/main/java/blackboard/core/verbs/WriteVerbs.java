@@ -40,12 +40,17 @@ record WriteVerbs(
     return turn.follow(parcels.stream().map(Parcel::spot))
         .or(() -> editor.needKeys(parcels, turn))
         .orElseGet(() -> {
-          OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
+          if (turn.admitsRun()) {
+            OlderWriters.requireSoundRowsAfter(inbox::isAdmitted, parcels, context.store, engine.schema());
+          } else {
+            OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
+          }
           limit.admission().add(triggers);
           if (startsRun) {
             growth.noteSaved(write.tuples(), engine);
           }
-          return new Ready(editor.edit(new Edit.Add(parcels), engine));
+          var edit = new Edit.Add(parcels);
+          return new Ready(turn.admitsRun() ? inbox.addLast(edit) : editor.edit(edit, engine));
         });
   }
 

@@ -78,8 +78,13 @@ class JoinedRowsTest {
       var ids = rules.hashed(Long.class);
       var limits = rules.table(Grown.Limit.class, ids, Grown.Limit::id);
       var users = rules.table(Grown.User.class, ids, Grown.User::id);
+      var raises = rules.bag(Old.Raise.class, ids, Old.Raise::id);
+      var lowerings = rules.bag(Old.Lower.class, ids, Old.Lower::id);
+      rules.bag(Grown.Latest.class, ids, Grown.Latest::id).merge((_, next) -> next);
+      rules.rule("tick", rules.bag(Old.Tick.class, ids, Old.Tick::id)).fire((_, _) -> {});
+      if (!changesRows()) return;
       rules
-          .rule("raise", rules.bag(Old.Raise.class, ids, Old.Raise::id))
+          .rule("raise", raises)
           .with(limits.slot())
           .with(users.slot())
           .fire((it, limit, user, _) -> {
@@ -87,11 +92,13 @@ class JoinedRowsTest {
             user.set(new Grown.User(it.id(), new Grown.Address("Ely", 3)));
           });
       rules
-          .rule("lower", rules.bag(Old.Lower.class, ids, Old.Lower::id))
+          .rule("lower", lowerings)
           .with(limits.slot())
           .fire((it, limit, _) -> limit.set(new Grown.Limit(it.id(), 2, 20, 1)));
-      rules.bag(Grown.Latest.class, ids, Grown.Latest::id).merge((_, next) -> next);
-      rules.rule("tick", rules.bag(Old.Tick.class, ids, Old.Tick::id)).fire((_, _) -> {});
+    }
+
+    boolean changesRows() {
+      return true;
     }
   }
 
@@ -108,6 +115,14 @@ class JoinedRowsTest {
     public void define(Rules rules) {
       rules.inRuns();
       super.define(rules);
+    }
+  }
+
+  /** No rule changes its rows, so every write is confirmed at once. */
+  public static class IdleInRuns extends GrownInRuns {
+    @Override
+    boolean changesRows() {
+      return false;
     }
   }
 
@@ -137,6 +152,7 @@ class JoinedRowsTest {
   @ValueSource(ints = {0, 20_000})
   void theWritesThatWaitForARunCount(int others) {
     Space space = grown(true);
+    embedded.deploy(space.spec().name(), new IdleInRuns(), Deployment.DEFAULT);
     space.write(new Grown.Limit(1, 10, 20, 0), new Grown.Limit(2, 10, 20, 0));
     finish(space);
     String name = space.spec().name();
@@ -159,13 +175,17 @@ class JoinedRowsTest {
         .containsExactlyInAnyOrder(new Grown.Limit(1, 1, 5, 0), new Grown.Limit(2, 0, 5, 0));
   }
 
-  /** Confirms a write while a rule that will change its rows holds up the run before. */
+  /** Confirms a write while a run is held up, and then deploys a rule that changes its rows. */
   private static void writeBehindARule(Space space, int rows, Runnable write) {
-    embedded.client().pauseRule(space.spec().name(), "raise", true);
+    String name = space.spec().name();
+    embedded.deploy(name, new IdleInRuns(), Deployment.DEFAULT);
     space.write(LongStream.rangeClosed(1, rows).mapToObj(Old.Raise::new).toList());
+    embedded.client().pauseRule(name, "tick", true);
+    space.write(new Old.Tick(1));
     assertThat(space.await(Duration.ofMillis(300)).finished()).isFalse();
     write.run();
-    embedded.client().pauseRule(space.spec().name(), "raise", false);
+    embedded.deploy(name, new GrownInRuns(), Deployment.DEFAULT);
+    embedded.client().pauseRule(name, "tick", false);
     finish(space);
   }
 
