@@ -20,6 +20,8 @@ public final class AddedFields {
   /** A zero in two bytes. It reads as the default, and no codec writes it. */
   private static final byte[] SKIPPED = {(byte) 0x80, 0};
 
+  private static final Set<String> TIMES = Set.of("java.time.Instant", "long");
+
   private final StoredFields places;
   private final int[] extensions;
   private final List<FieldShape> shapes;
@@ -200,6 +202,15 @@ public final class AddedFields {
   /** Whether a tuple has every field, so that there is nothing to complete. */
   public boolean isWhole(byte[] tuple) {
     return fieldCount(tuple) == shapes.size() && skippedIn(tuple).length == 0;
+  }
+
+  /** The name of a field that a tuple leaves out, and from which a time could be worked out. */
+  Optional<String> leftOutTime(byte[] tuple) {
+    return IntStream.concat(
+            Arrays.stream(skippedIn(tuple)), IntStream.range(fieldCount(tuple), shapes.size()))
+        .filter(it -> places.isExtension(it) || TIMES.contains(places.encodedTypeAt(it)))
+        .mapToObj(places::nameAt)
+        .findFirst();
   }
 
   /** The bytes of a tuple's first fields. */

@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.time.Duration;
 import blackboard.api.Out;
 import blackboard.program.gates.Gates;
 import java.util.Arrays;
@@ -32,6 +33,8 @@ public record RuleDef(
     @Nullable Guard inputGuard,
     Gates gates,
     Body body) {
+  /** An added instant reads as the epoch, and a rule may add some time to that. */
+  public static final long NEAR_EPOCH_MILLIS = Duration.ofDays(3650).toMillis();
 
   /** Whether and when its task runs depends on what the trigger holds. */
   public boolean looksAtTrigger() {
@@ -79,6 +82,11 @@ public record RuleDef(
                     .filter(_ -> guard == null || guard.test(tuple))
                     .map(it -> it.applyAsLong(tuple)))
         .flatMap(it -> it);
+  }
+
+  /** Whether it would fire at once for an encoded trigger, as an unset field makes it. */
+  public boolean readsAsEpoch(byte[] encoded) {
+    return instantFor(encoded).filter(millis -> millis <= NEAR_EPOCH_MILLIS).isPresent();
   }
 
   /** Whether nothing in a trigger, or in other tuples, can keep its task from firing. */

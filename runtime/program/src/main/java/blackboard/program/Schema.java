@@ -246,6 +246,30 @@ public final class Schema {
     return count;
   }
 
+  /**
+   * Why a client must give more of a tuple: a rule would take a field that it leaves out for 1970,
+   * and fire at once. A merge may still supply the field.
+   */
+  public Optional<String> whyUndated(Tuple tuple) {
+    AddedFields added = addedFields(tuple.type());
+    if (added == null) return Optional.empty();
+    for (RuleDef rule : rules) {
+      if (rule.epochMillis() == null
+          || rule.trigger().id() != tuple.type()
+          || rule.trigger().merge() != null) {
+        continue;
+      }
+      Optional<String> field = added.leftOutTime(tuple.bytes());
+      if (field.isPresent() && rule.readsAsEpoch(tuple.bytes())) {
+        return Optional.of(
+            ("this %s leaves out %s, so the rule \"%s\" would take its time for 1970 and fire at"
+                    + " once; give all its fields, or have the rule's when() pass over such tuples")
+                .formatted(rule.trigger().name(), field.get(), rule.name()));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Why no client may write these, if a bag's {@code refuseWrites} forbids one. */
   public Optional<String> whyNoWrite(List<Tuple> tuples) {
     for (Tuple tuple : tuples) {

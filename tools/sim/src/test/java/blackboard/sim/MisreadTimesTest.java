@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.client.BlackboardException.Refused;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,14 +55,49 @@ class MisreadTimesTest {
   }
 
   @Test
-  void knownIssueAnOlderClientsTupleFiresAtOnce() {
+  void aTupleThatLeavesOutItsDeadlineIsRefused() {
     Script script = new Script(3, 1, new Undated());
     AsyncSpace newer = script.deploy(new Dated());
-    script.await(newer.write(new Order(1, now(script).plus(DAY))));
-    script.await(script.space.write(new Undated.Order(2)));
+    script.await(newer.write(new Order(1, now(script).plus(DAY)), new Order(3, Instant.EPOCH)));
+    for (AsyncSpace space : List.of(script.space, newer)) {
+      assertThat(Depot.failureOf(script, space.write(new Undated.Order(2))))
+          .isInstanceOf(Refused.class)
+          .hasMessageContainingAll("leaves out due", "cancel");
+    }
     script.runFor(5 * SECONDS);
     assertThat(script.await(newer.readAll(Match.of(Overdue.class))))
-        .containsExactly(new Overdue(2));
+        .containsExactly(new Overdue(3));
+  }
+
+  @Test
+  void itIsAcceptedIfTheRulePassesItOver() {
+    Script script = new Script(3, 1, new Undated());
+    AsyncSpace newer = script.deploy(new Careful(false));
+    script.await(script.space.write(new Undated.Order(2)));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(newer.readAll(Match.of(Order.class)))).hasSize(1);
+  }
+
+  @Test
+  void knownIssueInAMergedBagItFiresAtOnce() {
+    Script script = new Script(3, 1, new Undated());
+    AsyncSpace newer = script.deploy(new Careful(true));
+    script.await(newer.write(new Undated.Order(2)));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(newer.readAll(Match.of(Order.class)))).isEmpty();
+  }
+
+  /** It has a test for unset deadlines, or else a merge. */
+  record Careful(boolean merges) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var orders = rules.bag(Order.class, rules.hashed(Long.class), Order::id);
+      rules
+          .rule("cancel", merges ? orders.merge((_, later) -> later) : orders)
+          .when(it -> merges || it.due.isAfter(Instant.EPOCH))
+          .at(Order::due)
+          .fire((_, _) -> {});
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import blackboard.program.RowExpiry;
 import blackboard.program.RuleDef;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Content;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -89,10 +88,8 @@ sealed interface Surprise {
     }
   }
 
-  /** An added instant reads as the epoch, and a rule may add some time to that. */
+  /** Tuples whose added instant reads as the epoch. */
   record UnsetDeadlines(RuleDef rule, Optional<RuleDef> present) implements Surprise {
-    private static final long NEAR_EPOCH_MILLIS = Duration.ofDays(3650).toMillis();
-
     @Override
     public TupleType type() {
       return rule.trigger();
@@ -111,7 +108,7 @@ sealed interface Surprise {
 
     private static boolean isUnset(RuleDef rule, Content tuple, long epochMillis) {
       return rule.instantFor(tuple.bytes())
-          .filter(millis -> millis <= Math.min(epochMillis, NEAR_EPOCH_MILLIS))
+          .filter(millis -> millis <= Math.min(epochMillis, RuleDef.NEAR_EPOCH_MILLIS))
           .isPresent();
     }
 

@@ -204,6 +204,8 @@ public final class Types {
   public void addTo(WriteBatch batch, Record each, Output scratch) {
     Tuple tuple = encode(each, scratch);
     TupleType type = Objects.requireNonNull(schema.type(tuple.type()));
+    Optional<String> undated = schema.whyUndated(tuple);
+    if (undated.isPresent()) throw new Refused(Reason.INVALID, undated.get());
     Key key =
         programCode(
             type,

@@ -127,6 +127,13 @@ record Editor(
     }
   }
 
+  /** For a tuple that a client adds. */
+  static Parcel newParcel(Engine engine, Tuple tuple) {
+    Optional<String> undated = engine.schema().whyUndated(tuple);
+    if (undated.isPresent()) throw new Refusal(Reply.Why.CONFLICT, undated.get());
+    return parcel(engine, tuple);
+  }
+
   static Parcel parcel(Engine engine, Tuple tuple) {
     TupleType type = Search.type(engine.schema(), tuple.type());
     checkSize(type.name(), tuple.bytes());

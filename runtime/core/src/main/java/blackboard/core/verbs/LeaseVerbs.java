@@ -172,7 +172,7 @@ record LeaseVerbs(
 
   private Edit.Output output(Engine engine, Tuple tuple) {
     TupleType type = Search.type(engine.schema(), tuple.type());
-    Parcel parcel = Editor.parcel(engine, tuple);
+    Parcel parcel = Editor.newParcel(engine, tuple);
     int partition = editor.partitionOf(engine, parcel);
     type.whyNoOutput(context.isInEarlierTier(partition) && !engine.schema().leavesTiersOut())
         .ifPresent(why -> {

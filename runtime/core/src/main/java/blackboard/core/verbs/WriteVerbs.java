@@ -55,7 +55,7 @@ record WriteVerbs(
   }
 
   private List<Parcel> ownParcels(Engine engine, List<Tuple> tuples) {
-    List<Parcel> parcels = tuples.stream().map(tuple -> Editor.parcel(engine, tuple)).toList();
+    List<Parcel> parcels = tuples.stream().map(tuple -> Editor.newParcel(engine, tuple)).toList();
     for (Parcel parcel : parcels) {
       if (editor.partitionOf(engine, parcel) != context.partition) {
         throw editor.notOwn();
