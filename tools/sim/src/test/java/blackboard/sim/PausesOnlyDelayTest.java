@@ -186,6 +186,22 @@ class PausesOnlyDelayTest {
             program.outcome(Stream.concat(first.stream(), later.stream()).toList()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedCopyLeasesNothingUntilItIsResumed(boolean inRuns) {
+    script = new Script(3, 2, new Rivals(inRuns, false, List.of()));
+    script.await(script.space.write(new Job(1, 0), new Job(2, 0)));
+    script.finish();
+    AsyncSpace copy = pausedCopy("test", "copy", 2);
+    var jobs = Match.of(Job.class);
+    assertThat(Depot.failureOf(script, copy.lease(jobs, 1, Duration.ofHours(1), Duration.ZERO)))
+        .hasMessageContaining("resume --all");
+    assertThat(script.await(copy.take(jobs.at(1L), 1, Duration.ZERO))).hasSize(1);
+
+    var _ = resumeAll(copy);
+    assertThat(script.await(copy.lease(jobs, 1, Duration.ofHours(1), Duration.ZERO))).hasSize(1);
+  }
+
   @Test
   void noRunOfAPausedCopyEndsWithoutAClientsTrigger() {
     script = new Script(3, 1, new Sessions(true, "renew"));

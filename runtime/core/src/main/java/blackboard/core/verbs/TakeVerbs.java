@@ -45,7 +45,17 @@ record TakeVerbs(
 
   Outcome drain(Request.Drain drain, Turn turn) {
     editor.refuseIfHeld();
+    refuseWorkerIfPaused();
     return new Drains(context, ledger, leases, earmarks).drain(drain, turn, replyAllowance(0));
+  }
+
+  /** A copy has jobs that were done since its backup. A plain take serves to remove those. */
+  private void refuseWorkerIfPaused() {
+    if (context.isPausedByRestore) {
+      throw new Refusal(
+          Reply.Why.NOT_YET,
+          "the space was restored --paused, and leases nothing until 'blackboard resume --all'");
+    }
   }
 
   /**
@@ -62,6 +72,7 @@ record TakeVerbs(
     var search = new Search(turn.engine().schema(), take.filter(), true);
     if (take.leaseMillis() > 0) {
       Leases.requireLeasable(search.type);
+      refuseWorkerIfPaused();
     }
     // A deploy must judge whatever could come back.
     if (take.leaseMillis() > 0 || take.taker().mayGiveBack()) {
