@@ -24,7 +24,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `copied-table-parks-task` | Once three constant arrays share a length, each store to an array of their type makes two hash lookups in `ObjectSet.containsArray`. |
 | `renewal-keeps-ending-authority` | `Authority.issue` never looks at the authority's end, and `KeyFolder.warnings` has one advice for all. |
 | `mirror-shows-hidden-table` | Not traced. |
-| `dropped-token-promotes-standby`, `rollback-ends-watch` | Not traced. |
+| `rollback-ends-watch` | Not traced. |
 
 ## By their scripts
 

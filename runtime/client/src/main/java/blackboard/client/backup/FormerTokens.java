@@ -16,9 +16,25 @@ import java.util.stream.Collectors;
 public final class FormerTokens {
   private FormerTokens() {}
 
-  /** Makes the request that ends a restore and settles the tokens. */
-  public interface Finish {
-    ControlRequest.Change of(long token, int space);
+  /**
+   * What becomes of them.
+   *
+   * @param shutsOut whether all but the caller's go, as soon as the restore starts. They could
+   *     otherwise read the hidden space, or promote it.
+   */
+  public record Fate(boolean allHold, boolean shutsOut) {
+    public ControlRequest.Change start(ControlRequest.CreateSpace space) {
+      return shutsOut
+          ? new ControlRequest.StartRestoreShuttingOut(space)
+          : new ControlRequest.StartRestore(space);
+    }
+
+    /** The request that ends the restore. */
+    public ControlRequest.Change finish(long token, int space) {
+      return allHold
+          ? new ControlRequest.FinishRestore(token, space)
+          : new ControlRequest.FinishRenamedRestore(token, space, shutsOut);
+    }
   }
 
   /**
@@ -28,7 +44,7 @@ public final class FormerTokens {
    *
    * @param shownToken that of the caller, who may be one of their holders
    */
-  public static Finish finish(
+  public static Fate fate(
       ClusterMap map,
       String name,
       BackupFile.Head head,
@@ -40,7 +56,7 @@ public final class FormerTokens {
         shownToken.map(map.grants()::judge).orElse(null) instanceof Grants.Admitted(Grant own)
             && former.stream().anyMatch(it -> it.digest().equals(own.digest()));
     if (keeps.orElseGet(() -> hold(map, name, head, former, isHeir))) {
-      return ControlRequest.FinishRestore::new;
+      return new Fate(true, false);
     }
     boolean canShutOut = map.level().has(FormatChange.SHUTTING_OUT_TOKENS);
     if (keeps.isPresent() && isHeir && former.size() > 1 && !canShutOut) {
@@ -49,8 +65,7 @@ public final class FormerTokens {
           "your own token named the dropped space, so the last release would let all its tokens in;"
               + " restore with other credentials, or run 'blackboard cluster finalize' first");
     }
-    return (token, space) ->
-        new ControlRequest.FinishRenamedRestore(token, space, keeps.isPresent() && canShutOut);
+    return new Fate(false, canShutOut && (keeps.isPresent() || !isHeir));
   }
 
   private static boolean hold(

@@ -56,8 +56,12 @@ public final class OperatorChanges {
         else TokenChanges.spaceCreated(create.name(), caller, draft);
         yield created;
       }
-      case ControlRequest.StartRestore(var create) ->
-          startRestore(create, draft, loads, unattended);
+      case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads, unattended);
+      case ControlRequest.StartRestoreShuttingOut(var create) -> {
+        Outcome started = startRestore(create, draft, loads, unattended);
+        TokenChanges.shutOutAllBut(caller, create.name(), draft);
+        yield started;
+      }
       case ControlRequest.FinishRestore finish ->
           finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
       case ControlRequest.FinishRenamedRestore finish ->
@@ -65,8 +69,8 @@ public final class OperatorChanges {
               finish.space(),
               draft,
               name -> {
-                if (finish.shutsOut()) TokenChanges.passOnlyTo(caller, name, draft);
-                TokenChanges.spaceCreated(name, caller, draft);
+                if (finish.shutsOut()) TokenChanges.shutOutAllBut(caller, name, draft);
+                else TokenChanges.spaceCreated(name, caller, draft);
               });
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule it ->

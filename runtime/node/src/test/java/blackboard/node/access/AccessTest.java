@@ -1,5 +1,6 @@
 package blackboard.node.access;
 
+import java.util.Arrays;
 import static blackboard.node.access.SecureCluster.OWNER;
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -462,6 +463,20 @@ class AccessTest {
     new Access(cluster.owner.client()).revoke("nobody", LONG);
     assertThat(takeFrom("sandbox", guest)).isEqualTo(401);
     assertThat(takeFrom("sandbox", keeper)).isEqualTo(200);
+  }
+
+  @Test
+  void theFlagShutsThemOutBeforeTheRestoredSpaceIsFilled() throws IOException {
+    remake("depot", cluster.owner);
+    Path backup = folder.resolve("depot.backup");
+    assertThat(cluster.run(OWNER, "backup --space depot " + backup).exit()).isZero();
+    var _ = cluster.add("ousted", "--role admin --space depot");
+    cluster.owner.drop("depot");
+    byte[] whole = Files.readAllBytes(backup);
+    Files.write(backup, Arrays.copyOf(whole, whole.length - 1));
+
+    assertThat(cluster.run(OWNER, "restore --no-keep-tokens " + backup).exit()).isNotZero();
+    assertThat(cluster.run(OWNER, "access list").out()).doesNotContain("ousted");
   }
 
   @Test
