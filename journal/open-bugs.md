@@ -23,7 +23,6 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `rollback-ends-http-workers` | `TakeVerbs` answers `Unfit` whenever a search found nothing else, and `worker.py` exits on any error. |
 | `copied-table-parks-task` | Once three constant arrays share a length, each store to an array of their type makes two hash lookups in `ObjectSet.containsArray`. |
 | `renewal-keeps-ending-authority` | `Authority.issue` never looks at the authority's end, and `KeyFolder.warnings` has one advice for all. |
-| `mirror-shows-hidden-table` | Not traced. |
 | `rollback-ends-watch` | Not traced. |
 
 ## By their scripts

@@ -94,6 +94,7 @@ public final class Mirror implements AutoCloseable {
   private volatile @Nullable MirrorView latest;
   private volatile @Nullable Refused ended;
   private final OldViews oldViews;
+  private final HiddenTables hidden;
   private final Object publishing = new Object();
   private Consumer<MirrorView> viewListener = _ -> {};
   private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
@@ -129,6 +130,7 @@ public final class Mirror implements AutoCloseable {
         IntStream.range(0, bindings.size())
             .mapToObj(i -> new MirrorTable(this, i, open, bindings.get(i)))
             .toArray(MirrorTable[]::new);
+    hidden = new HiddenTables(open, tables, space.types().spec.revision());
   }
 
   /** One job may end the waits of many, so it runs even if the user's executor is full or shut. */
@@ -364,7 +366,9 @@ public final class Mirror implements AutoCloseable {
     Futures.pipe(
         open.client.onLoop(() -> {
           nextFresh.set(null);
-          return open.reads.fresh(space.timeoutMillis, true);
+          return open.reads
+              .fresh(space.timeoutMillis, true)
+              .thenCompose(fresh -> hidden.catchUp().thenApply(_ -> fresh));
         }),
         mine);
     return mine;
@@ -410,6 +414,10 @@ public final class Mirror implements AutoCloseable {
       }
     }
     Futures.pipe(Futures.guarded(() -> completedFuture(latest())), waiter);
+  }
+
+  boolean hidesAny(Digest.Recipe<?> recipe) {
+    return hidden.any() && recipe.tables().stream().anyMatch(it -> tables[indexOf(it)].isHidden);
   }
 
   DigestCache shelf(Digest.Recipe<?> recipe) {
@@ -494,6 +502,7 @@ public final class Mirror implements AutoCloseable {
       digestSecond = now;
     }
     following().adoptDeployedTables();
+    var _ = hidden.catchUp();
     if (!stepping.get()) following().showing(Objects.requireNonNull(latest).version());
     Futures.when(
         Futures.guarded(() -> after(announced.version())),

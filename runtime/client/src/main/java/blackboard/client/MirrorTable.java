@@ -119,6 +119,9 @@ final class MirrorTable {
   /** Negative until this client hears of a deploy that adds the table. Until then it is empty. */
   volatile int typeId;
 
+  /** While the program leaves the table out, it reads as empty too. Its rows are still followed. */
+  volatile boolean isHidden;
+
   private final boolean hasIntegerKeys;
   private final int index;
   private final Mirror mirror;

@@ -175,6 +175,7 @@ public final class MirrorView {
    */
   @SuppressWarnings("unchecked") // The shelf holds only what this recipe has made.
   public <D extends Digest> @Nullable D digest(Digest.Recipe<D> recipe, long key) {
+    if (mirror.hidesAny(recipe)) return null;
     DigestCache shelf = mirror.shelf(recipe);
     Digest kept = shelf.find(key, version(), mirror.digestSecond);
     return (D) (kept != null ? kept : makeDigest(shelf, key));
@@ -312,7 +313,7 @@ public final class MirrorView {
 
   private KeyRows<Object> rows(int index, Key key) {
     KeyRows<Object> rows = mirror.tables[index].cached(key, epochs[index]);
-    return rows != null ? rows : miss(index, key);
+    return rows != null && !mirror.tables[index].isHidden ? rows : miss(index, key);
   }
 
   private KeyRows<Object> miss(int index, Key key) {
@@ -347,7 +348,7 @@ public final class MirrorView {
   private static boolean canExist(MirrorTable table, Key key) {
     try {
       table.partitionOf(key);
-      return table.typeId >= 0;
+      return table.typeId >= 0 && !table.isHidden;
     } catch (IllegalArgumentException _) {
       return false;
     }

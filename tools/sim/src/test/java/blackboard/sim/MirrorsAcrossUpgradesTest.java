@@ -63,14 +63,19 @@ class MirrorsAcrossUpgradesTest {
     Script script = new Script(3, 2, new Shop(true));
     script.await(script.space.write(new Offer(1, 5)));
     Mirror mirror = mirror(script);
-    script.await(script.clients.upgrade(script.spec, new Shop(false)));
+    assertThat(script.await(mirror.latest().load(Offer.class, 1))).hasSize(1);
+    script.deploy(new Shop(false));
     for (long cents = 1; cents <= 3; cents++) {
       script.await(script.space.write(new Price(1, cents)));
       MirrorView view = script.await(mirror.fresh(Duration.ofSeconds(20)));
       assertThat(script.await(view.load(Price.class, 1))).containsExactly(new Price(1, cents));
-      assertThat(script.await(view.load(Offer.class, 1))).containsExactly(new Offer(1, 5));
+      assertThat(script.await(view.load(Offer.class, 1))).isEmpty();
+      assertThat(view.get(Offer.class, 1)).isNull();
       // Its subscriptions are renewed meanwhile.
       script.runFor(35 * SECONDS);
     }
+    script.deploy(new Shop(true));
+    MirrorView view = script.await(mirror.fresh(Duration.ofSeconds(20)));
+    assertThat(script.await(view.load(Offer.class, 1))).containsExactly(new Offer(1, 5));
   }
 }
