@@ -113,6 +113,8 @@ public record SpaceSpec(
   }
 
   public SpaceSpec withPauses(List<String> names, Optional<RestoredPauses> restored) {
+    // A restore's pause ends with the last paused rule. It also holds a program without rules.
+    boolean hasNone = pauses().rules().isEmpty();
     boolean passes =
         passesPausedTimers
             && !names.isEmpty()
@@ -128,7 +130,7 @@ public record SpaceSpec(
         layout,
         names,
         passes,
-        restored.filter(_ -> !names.isEmpty()));
+        restored.filter(it -> !names.isEmpty() || (hasNone && !it.isLifted())));
   }
 
   public boolean isPausedByRestore() {
