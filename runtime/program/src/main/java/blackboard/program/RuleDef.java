@@ -1,8 +1,8 @@
 package blackboard.program;
 
-import java.time.Duration;
 import blackboard.api.Out;
 import blackboard.program.gates.Gates;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

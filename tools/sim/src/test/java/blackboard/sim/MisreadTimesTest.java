@@ -1,12 +1,12 @@
 package blackboard.sim;
 
-import blackboard.client.BlackboardException.Refused;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,17 +1,17 @@
 package blackboard.sim;
 
-import java.util.concurrent.CompletableFuture;
-import blackboard.client.streams.Appender;
-import java.util.Random;
-import blackboard.client.Match;
-import blackboard.client.AsyncSpace;
-import blackboard.api.Keys;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Keys;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.client.streams.Appender;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -119,7 +119,8 @@ class OlderWritersTest {
       rules
           .rule("change", rules.bag(Change.class, keys, Change::id))
           .with(limits.existing(Change::id))
-          .fire((it, row, _) -> row.set(new Limit(it.id, Math.max(row.get().high, it.low), it.low)));
+          .fire(
+              (it, row, _) -> row.set(new Limit(it.id, Math.max(row.get().high, it.low), it.low)));
     }
   }
 
@@ -143,7 +144,8 @@ class OlderWritersTest {
       long high = random.nextInt(10);
       script.await(newer.write(new Change(id, random.nextInt(10))));
       var older = new Open.Limit(id, high);
-      CompletableFuture<?> write = i % 2 == 0 ? script.space.write(older) : append(script, i, older);
+      CompletableFuture<?> write =
+          i % 2 == 0 ? script.space.write(older) : append(script, i, older);
       if (script.await(write.handle((_, failure) -> failure == null))) {
         Limit row = script.await(newer.read(Match.of(Limit.class).at(id))).orElseThrow();
         assertThat(row.high).isEqualTo(Math.max(high, row.low));

@@ -119,7 +119,8 @@ public final class Settling {
             .bind(output.type())
             .type()
             .whyNoOutput(toEarlierTier)
-            .or(() -> types.schema.whyNoWrite(List.of(output))).or(() -> types.schema.whyUndated(output));
+            .or(() -> types.schema.whyNoWrite(List.of(output)))
+            .or(() -> types.schema.whyUndated(output));
     if (why.isPresent()) {
       throw new Refused(
           Reason.INVALID, "nothing was completed, because of '%s': %s".formatted(lease, why.get()));

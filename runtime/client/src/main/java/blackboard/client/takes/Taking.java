@@ -470,7 +470,9 @@ final class Taking {
             })
             .exceptionally(_ -> OptionalInt.empty())
             .thenAccept(other -> {
-              if (awaited.isDone() || caller.isDone()) return;
+              // Where all partitions put it off, it would otherwise go round them for ever.
+              if (awaited.isDone() || caller.isDone() || partitions.millis() > retryEndMillis)
+                return;
               if (other.orElse(partition) == partition) {
                 lookElsewhereIfSilent(partition, awaited, found);
               } else {

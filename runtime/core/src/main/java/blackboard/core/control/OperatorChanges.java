@@ -56,7 +56,8 @@ public final class OperatorChanges {
         else TokenChanges.spaceCreated(create.name(), caller, draft);
         yield created;
       }
-      case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads, unattended);
+      case ControlRequest.StartRestore(var create) ->
+          startRestore(create, draft, loads, unattended);
       case ControlRequest.StartRestoreShuttingOut(var create) -> {
         Outcome started = startRestore(create, draft, loads, unattended);
         TokenChanges.shutOutAllBut(caller, create.name(), draft);

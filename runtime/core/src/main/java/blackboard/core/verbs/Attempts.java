@@ -1,12 +1,12 @@
 package blackboard.core.verbs;
 
-import blackboard.program.Schema;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.store.Row;
+import blackboard.program.Schema;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

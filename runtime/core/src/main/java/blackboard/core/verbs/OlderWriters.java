@@ -1,10 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.Request;
-import blackboard.wire.codec.PlainRecords;
-import blackboard.wire.space.Tuple;
-import blackboard.core.store.Row;
-import java.util.function.Predicate;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Failure;
 import blackboard.core.engine.tuples.Parcel;
@@ -12,11 +7,15 @@ import blackboard.core.engine.tuples.ParkedWrites;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.UserCode;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.codec.PlainRecords;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -129,8 +129,8 @@ final class OlderWriters {
         Trees.INBOX,
         waiting -> {
           if (Inbox.isFromClients(waiting) && comesFirst.test(waiting)) {
- foresee(Edit.CODEC.decode(waiting.bytes()), places);
-}
+            foresee(Edit.CODEC.decode(waiting.bytes()), places);
+          }
           return true;
         });
   }

@@ -41,7 +41,8 @@ record WriteVerbs(
         .or(() -> editor.needKeys(parcels, turn))
         .orElseGet(() -> {
           if (turn.admitsRun()) {
-            OlderWriters.requireSoundRowsAfter(inbox::isAdmitted, parcels, context.store, engine.schema());
+            OlderWriters.requireSoundRowsAfter(
+                inbox::isAdmitted, parcels, context.store, engine.schema());
           } else {
             OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
           }
