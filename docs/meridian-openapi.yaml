@@ -278,6 +278,7 @@ paths:
         - $ref: "#/components/parameters/change_s"
         - $ref: "#/components/parameters/walk_m"
         - $ref: "#/components/parameters/access_m"
+        - $ref: "#/components/parameters/drive_m"
         - $ref: "#/components/parameters/max_changes"
         - { name: from, in: query, schema: { $ref: "#/components/schemas/Place" } }
         - { name: to, in: query, schema: { $ref: "#/components/schemas/Place" } }
@@ -326,7 +327,7 @@ paths:
         - $ref: "#/components/parameters/to_stop"
         - { name: from, in: query, schema: { type: string }, description: "longitude,latitude, in place of from_stop." }
         - { name: to, in: query, schema: { type: string }, description: "longitude,latitude, in place of to_stop." }
-        - { name: drive_m, in: query, schema: { type: integer, minimum: 0, maximum: 20000, default: 0 }, description: The radius in metres within which the rider may drive to the first stop. }
+        - $ref: "#/components/parameters/drive_m"
         - { name: geometry, in: query, schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/access_m"
         - $ref: "#/components/parameters/depart_at"
@@ -583,6 +584,7 @@ paths:
                     properties:
                       run: { $ref: "#/components/schemas/Whole" }
                       reports: { type: integer, description: The live reports in force. }
+                      bounds: { description: "West, south, east and north of the stops.", type: array, items: { type: number } }
                       timetables:
                         type: array
                         items: { type: object, properties: { name: { type: string }, stops: { type: integer }, trips: { type: integer } } }
@@ -649,6 +651,7 @@ components:
       name: to_stop
       in: query
       schema: { type: string }
+    drive_m: { name: drive_m, in: query, schema: { type: integer, minimum: 0, maximum: 20000, default: 0 }, description: The radius in metres within which the rider may drive to the first stop. }
     access_m:
       name: access_m
       in: query

@@ -97,6 +97,10 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
     await("innerWidth === " + width);
   }
 
+  void moveTo(String timeZone) {
+    call("Emulation.setTimezoneOverride", Map.of("timezoneId", timeZone));
+  }
+
   /** The value of a JavaScript expression. */
   JsonNode run(String expression) {
     JsonNode result =

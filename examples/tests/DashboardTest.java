@@ -114,6 +114,13 @@ class DashboardTest {
     parkForty();
     page.run(
         "document.querySelector('#partition-tiles span').dispatchEvent(new Event('pointerover', {bubbles: true}))");
+    page.run(
+        """
+        window.contradictions = 0;
+        new MutationObserver(() => contradictions += health.textContent === "healthy"
+            && (silent.textContent !== "" || document.querySelector("#node-count").textContent !== "3 of 3 up"))
+          .observe(document.body, {childList: true, subtree: true})\
+        """);
     cluster.kill(1, 2);
     try {
       page.awaitText("#partition", "Partition 0: leader none");
@@ -121,6 +128,12 @@ class DashboardTest {
       assertThat(page.text("#figures")).contains("unknown\nparked", "unknown\ntuples");
       assertThat(page.run("document.querySelector('#graph').textContent").asString())
           .contains("bag of unknown");
+      assertThat(page.run("contradictions").asInt()).isZero();
+      page.await(
+          """
+          [...document.querySelectorAll('#graph rect.rule')].every((box) =>
+            box.nextSibling.nextSibling.getBBox().width <= box.getBBox().width)\
+          """);
       assertThat(cluster.ok("cluster", "status")).contains("failed tasks: unknown");
     } finally {
       cluster.restart();
@@ -285,8 +298,24 @@ class DashboardTest {
     page.await("surveys > 3");
     assertThat(page.run("pills").toString()).doesNotContain("unavailable");
 
+    changeSurveys(
+        "(cluster, n) => { (%s)(cluster, n); cluster.nodes[1].state = 'down'; }"
+            .formatted(losing.formatted("n % 4")));
+    page.awaitText("#health", "partly unavailable");
+    changeSurveys("() => {}");
+    page.awaitText("#health", "healthy");
+
     changeSurveys(losing.formatted("0"));
     page.awaitText("#health", "partly unavailable");
+  }
+
+  @Test
+  void aTallGraphLeavesTheParkedTasksWithinReach() {
+    page.resize(1280, 200);
+    page.await(
+        """
+        ((box) => box.clientHeight <= innerHeight && box.scrollHeight > box.clientHeight)(graph.parentNode)\
+        """);
   }
 
   static class LongNames extends Failing {

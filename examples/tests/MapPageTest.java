@@ -113,6 +113,7 @@ class MapPageTest {
       page.run(choose("profile", "van"));
       page.awaitText("#directions", "North Road");
       assertThat(page.text("#answer")).isNotEqualTo(byCar);
+      assertThat(page.run("by.selectedOptions[0].text").asString()).isEqualTo("van");
 
       Cluster.shared().kill(1);
       try {
@@ -147,12 +148,102 @@ class MapPageTest {
       page.awaitText("#answer", "07:58 to 08:30, 1 change");
       page.awaitText("#directions", "Take R to City");
       page.awaitText("#shades", "60 min");
-      String message = Arrays.toString(Files.readAllBytes(examples.resolve("town-late-bus.pb")));
-      page.run(
-          "fetch('/v1/gtfs-rt', {method: 'POST', body: new Int8Array(%s)})".formatted(message));
+      postLateBus(page);
       page.awaitText("#answer", "to 09:00");
-      assertThat(page.text("#change")).contains("to 08:30");
+      assertThat(page.text("#change")).contains("Before: 07:58 to 08:30");
+
+      givesTheSameJourneyInAnotherTimeZone(page, service);
+      showsPlannedTimesAndTheNextDay(page, service);
+      reachesAsFarAsItsJourneyByCar(page, service);
+      saysThatOnlyTheTimetablesAreStale(page, service);
+      marksAJourneyThatItCannotRenew(page);
     }
+  }
+
+  @Test
+  void thePageNeedsNoMapForJourneys() throws Exception {
+    Browser.assumeInstalled();
+    try (var service =
+            MapService.ofTimetableAlone("map-page", Cluster.HOME.resolve("examples/town-gtfs"));
+        var page =
+            new Browser(service.url + "/?from=7,45.004&to=7.2,45.07&leave=2027-03-01T06:57Z")) {
+      page.awaitText("#answer", "07:57 to 08:30, 0 changes");
+      assertThat(page.text("#problem")).isEmpty();
+      page.click("#fit");
+      page.await("location.hash.startsWith('#7.100000,45.035000,')");
+    }
+  }
+
+  private static void givesTheSameJourneyInAnotherTimeZone(Browser page, MapService service) {
+    String address = service.url + "/" + page.run("location.search").asString();
+    page.moveTo("America/New_York");
+    page.open(address);
+    page.awaitText("#answer", "to 09:00");
+    assertThat(page.run("leave.value").asString()).isEqualTo("2027-03-01T01:57");
+    assertThat(page.text("#ends")).contains("UTC+01:00");
+    page.await("by.getBoundingClientRect().width > 150 && by.offsetLeft > 0");
+  }
+
+  private static void showsPlannedTimesAndTheNextDay(Browser page, MapService service) {
+    page.open(service.url + "/?from=7,45.004&to=7.01,45&by=transit&leave=2027-03-01T06:59Z");
+    page.awaitText("#directions", "arriving 08:12 (planned 08:05, 7\u00a0min late)");
+    String leavesLateAndCatchesUp =
+        """
+        import("/journeys.js").then(async ({asRoute}) => {
+          const reply = await (await fetch(
+            "/v1/journeys?from_stop=station&to_stop=city&geometry=true&depart_at=2027-03-01T07:00Z")).json();
+          reply.journeys[0].legs[0].departure = "2027-03-01T08:12:00+01:00";
+          return asRoute(reply, new Date()).steps[0].text;
+        })\
+        """;
+    assertThat(page.run(leavesLateAndCatchesUp).asString())
+        .isEqualTo(
+            "08:12 (planned 08:10, 2\u00a0min late) Take R to City, arriving 08:30 (as planned)");
+    page.open(service.url + "/?from=7.01,45&to=7.2,45.07&by=transit&leave=2027-03-01T22:50Z");
+    page.awaitText("#answer", "06:10 on 2 March to 06:30, 0 changes");
+  }
+
+  /** Only a drive catches the train at 08:10. */
+  private static void reachesAsFarAsItsJourneyByCar(Browser page, MapService service) {
+    page.open(
+        service.url
+            + "/?from=7.001,45&to=7.2,45.07&by=both&reach=20,40,60&leave=2027-03-02T07:04Z#7.2,45.07,1e5");
+    page.awaitText("#answer", "to 08:30");
+    // The city lies within 40 minutes, and so under two shades.
+    page.await(
+        "document.querySelector('canvas').getContext('2d').getImageData(innerWidth / 2 + 25, innerHeight / 2 - 25, 1, 1).data[3] > 60");
+  }
+
+  private static void saysThatOnlyTheTimetablesAreStale(Browser page, MapService service)
+      throws IOException {
+    page.open(service.url + "/?from=7.001,45.004&to=7.2,45.07&by=transit&leave=2027-03-01T06:57Z");
+    page.awaitText("#answer", "to 09:00");
+    Cluster.shared().ok("pause", "--space", "map-page-transit", "store reports");
+    postLateBus(page);
+    page.awaitText("#stale", "journeys are stale");
+    Cluster.shared().ok("resume", "--space", "map-page-transit", "store reports");
+    page.await("stale.innerText === ''");
+  }
+
+  private static void marksAJourneyThatItCannotRenew(Browser page) {
+    Cluster.shared().client.drop("map-page-transit");
+    page.awaitText("#problem", "no timetable is loaded");
+    page.awaitText("#answer", "Out of date: ");
+    page.run(
+        """
+        window.blinks = window.polls = 0;
+        new MutationObserver(() => blinks += !problem.textContent).observe(problem, {childList: true});
+        new MutationObserver(() => polls++).observe(document.querySelector('#status'), {childList: true})\
+        """);
+    page.await("polls > 5");
+    assertThat(page.run("blinks").asInt()).isZero();
+  }
+
+  private static void postLateBus(Browser page) throws IOException {
+    byte[] message = Files.readAllBytes(Cluster.HOME.resolve("examples/town-late-bus.pb"));
+    page.run(
+        "fetch('/v1/gtfs-rt', {method: 'POST', body: new Int8Array(%s)})"
+            .formatted(Arrays.toString(message)));
   }
 
   private static void goesBackToAnEarlierRoute(Browser page) {

@@ -9,8 +9,18 @@ final class MapService implements AutoCloseable {
   private final String space;
 
   MapService(String space, Path map, String... flags) throws IOException {
+    this(space, List.of(map.toString()), flags);
+  }
+
+  static MapService ofTimetableAlone(String space, Path feed) throws IOException {
+    return new MapService(space, List.of("--gtfs", feed.toString()));
+  }
+
+  private MapService(String space, List<String> loaded, String... flags) throws IOException {
     this.space = space;
-    Command.run(meridian("load", map.toString(), "--partitions", "2")).ok();
+    ProcessBuilder load = meridian("load", "--partitions", "2");
+    load.command().addAll(loaded);
+    Command.run(load).ok();
     ProcessBuilder serve = meridian("serve", "--port", "0", "--warm-up", "0");
     serve.command().addAll(List.of(flags));
     process = serve.redirectError(ProcessBuilder.Redirect.DISCARD).start();
@@ -43,8 +53,7 @@ final class MapService implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly();
-    Cluster.shared().client.drop(space);
-    for (String ending : List.of("-transit", "-van")) {
+    for (String ending : List.of("", "-transit", "-van")) {
       Cluster.shared()
           .client
           .find(space + ending)

@@ -23,7 +23,15 @@ final class MapPage {
   static void addTo(Routes routes, SpaceLink link) {
     serve(routes, "/", "map.html");
     for (String file :
-        List.of("map.css", "map.js", "closures.js", "directions.js", "journeys.js", "service.js")) {
+        List.of(
+            "map.css",
+            "map.js",
+            "closures.js",
+            "directions.js",
+            "journeys.js",
+            "problems.js",
+            "service.js",
+            "staleness.js")) {
       serve(routes, "/" + file, file);
     }
     routes.get(

@@ -26,6 +26,7 @@ record Rider(
           "change_s",
           "walk_m",
           "access_m",
+          FirstDrive.PARAMETER,
           "max_changes");
 
   static final RouteInput INPUT =

@@ -90,7 +90,8 @@ final class TransitApi implements AutoCloseable {
   }
 
   CompletableFuture<Response> reach(HttpCall call) {
-    return search(call, false, true, new TransitReach(call)::answer);
+    var request = new TransitReach(call);
+    return search(call, request.drives(), true, request::answer);
   }
 
   /**
@@ -303,6 +304,9 @@ final class TransitApi implements AutoCloseable {
                 new Summary(
                     part.name(), part.timetable.stops().size(), part.timetable.trips().size()))
             .toList());
+    served
+        .flatMap(it -> it.network.stops.bounds())
+        .ifPresent(it -> status.put("bounds", Service.degrees(it)));
     link.refusal().ifPresent(it -> status.put("warning", it));
     return Optional.of(status);
   }

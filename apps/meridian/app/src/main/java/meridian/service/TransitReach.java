@@ -21,6 +21,7 @@ final class TransitReach {
 
   private final Rider rider;
   private final Rider.Where where;
+  private final FirstDrive drive;
   private final List<Long> limits;
 
   TransitReach(HttpCall call) {
@@ -33,11 +34,17 @@ final class TransitReach {
     }
     where = from.orElseGet(to::orElseThrow);
     rider = Rider.of(call);
+    drive = FirstDrive.of(call, where);
     limits = IsochroneApi.limits(call);
+  }
+
+  boolean drives() {
+    return drive.isAllowed();
   }
 
   Response answer(Surroundings around) {
     End end = rider.end(where, around);
+    var _ = drive.offerTo(end, rider, around);
     Map<Integer, Integer> reached =
         rider
             .planner(around)

@@ -1,8 +1,10 @@
 // Draws the loaded graph on a canvas, and keeps one route and its isochrones up to date with the runs.
 import { close, freshRun, reopen } from "./closures.js";
 import { describeSteps } from "./directions.js";
-import { asRoute } from "./journeys.js";
+import { asRoute, inBrowsersTime } from "./journeys.js";
+import { attempt, coalesced, wordsFor } from "./problems.js";
 import { call, isSilence, mayPass } from "./service.js";
+import { watchRuns } from "./staleness.js";
 
 const MOST_ROADS = 60000;
 const POLL_MS = 200;
@@ -11,14 +13,12 @@ const HUB_DEGREE = 100;
 const CLICK_PIXELS = 14;
 const DOUBLE_CLICK_MS = 250;
 const STATUS_TIMEOUT_MS = 3000;
-// After this long without a new run, the page asks whether the cluster can still finish one.
-const QUIET_MS = 4000;
 // An end this far from its road is worth a mention.
 const NOTABLE_METRES = 30;
 const AREAS_REST_MS = 1000;
 const JUNCTION_SCALE = 300000;
 // The inputs that the address keeps.
-const CHOICES = ["reach", "profile", "by", "leave"];
+const CHOICES = ["reach", "profile", "by"];
 const DRIVE_METRES = 5000;
 // A journey that leaves now goes out of date by itself.
 const JOURNEY_LIFE_MS = 15000;
@@ -34,9 +34,12 @@ let size = canvas.getBoundingClientRect();
 const view = { lon: 0, lat: 0, scale: 0 };
 const state = {
   run: -1,
-  runSeenAt: 0,
   // The timetables have runs of their own.
   transitRun: 0,
+  hasTimetables: false,
+  hasRoads: false,
+  // The instant to leave at, or null for now.
+  leave: null,
   // What the status says of each profile but the car. `run` is the chosen one's.
   profiles: {},
   // The part of the address that the ends and the choices are those of.
@@ -67,28 +70,6 @@ const toDegrees = (x, y) => [
   Math.max(-90, Math.min(90, view.lat - (y - size.height / 2) / view.scale)),
 ];
 const metres = (a, b) => Math.hypot((a[0] - b[0]) * squeeze(), a[1] - b[1]) * METRES_PER_DEGREE;
-
-function complain(error) {
-  element("problem").textContent = isSilence(error)
-    ? "The service does not answer, so this page is out of date."
-    : error.message;
-}
-
-// Wraps a task so that it runs once at a time, and once more if it was asked for meanwhile.
-function coalesced(task) {
-  let running = false;
-  let wanted = false;
-  return async () => {
-    wanted = true;
-    if (running) return;
-    running = true;
-    while (wanted) {
-      wanted = false;
-      await task().catch(complain);
-    }
-    running = false;
-  };
-}
 
 function trace(lines) {
   for (const line of lines) {
@@ -168,19 +149,26 @@ function listProfiles(chosen = profile()) {
 const ridesTransit = () => element("by").value !== "";
 
 function riderTerms() {
-  const leave = element("leave").value;
-  const when = leave ? `&depart_at=${new Date(leave).toISOString()}` : "";
-  return `stale=ok&min_run=${state.transitRun}${when}`;
+  const when = state.leave ? `&depart_at=${state.leave.toISOString()}` : "";
+  const drive = element("by").value === "both" ? `&drive_m=${DRIVE_METRES}` : "";
+  return `stale=ok&min_run=${state.transitRun}${when}${drive}`;
+}
+
+// A time without an offset is the browser's.
+function setLeave(text) {
+  const instant = new Date(text || Number.NaN);
+  state.leave = Number.isNaN(instant.getTime()) ? null : instant;
 }
 
 // It differs whenever a journey, or its reach, may.
 function transitStamp() {
-  const age = element("leave").value ? 0 : Math.floor(performance.now() / JOURNEY_LIFE_MS);
+  const age = state.leave ? 0 : Math.floor(performance.now() / JOURNEY_LIFE_MS);
   return `${state.transitRun} ${age} ${element("by").value === "both" ? state.run : ""}`;
 }
 
 const isOutdated = (answer) =>
-  ridesTransit() ? answer?.stamp !== transitStamp() : answer?.run !== state.run;
+  answer?.hasFailed ||
+  (ridesTransit() ? answer?.stamp !== transitStamp() : answer?.run !== state.run);
 
 const boxOf = (left, top, right, bottom) => [...toDegrees(left, bottom), ...toDegrees(right, top)];
 const isShut = (road) => road.weight < 0;
@@ -230,6 +218,7 @@ function showClosures({ roads, isCut }) {
 }
 
 const loadRoads = coalesced(async () => {
+  if (!state.hasRoads) return;
   const began = performance.now();
   const box = boxOf(0, 0, size.width, size.height);
   state.roadsDue = Number.POSITIVE_INFINITY;
@@ -238,6 +227,9 @@ const loadRoads = coalesced(async () => {
     await reviewStillClosed();
     showRoads(fastest);
     showClosures(await closuresIn(box, fastest));
+  } catch (error) {
+    state.roadsRun = -1;
+    throw error;
   } finally {
     // Under steady traffic the page rests for as long as it fetches.
     state.roadsDue = 2 * performance.now() - began;
@@ -248,7 +240,12 @@ function describe(route) {
   if (route.summary) return route.summary;
   if (!route.reachable) return "No route";
   const seconds = Math.round(route.time / 1000);
-  return `${Math.floor(seconds / 60)} min ${seconds % 60} s, ${(route.length / 1000).toFixed(1)} km`;
+  const minutes = Math.round(seconds / 60);
+  const time =
+    seconds < 3600
+      ? `${Math.floor(seconds / 60)} min ${seconds % 60} s`
+      : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return `${time}, ${(route.length / 1000).toFixed(1)} km`;
 }
 
 // Which ends have no way to or from the middle of the map, if that tells them apart.
@@ -310,11 +307,21 @@ async function fetchRoute([from, to]) {
   const trip = `from=${from}&to=${to}&geometry=true`;
   if (!ridesTransit()) return call(`/v1/route?${trip}&${knownRun()}`);
   const stamp = transitStamp();
-  const drive = element("by").value === "both" ? `&drive_m=${DRIVE_METRES}` : "";
-  return { stamp, ...asRoute(await call(`/v1/journeys?${trip}${drive}&${riderTerms()}`)) };
+  const asked = state.leave ?? new Date();
+  return { stamp, ...asRoute(await call(`/v1/journeys?${trip}&${riderTerms()}`), asked) };
 }
 
-const loadRoute = coalesced(async () => {
+const loadRoute = coalesced(() =>
+  showRoute().catch((error) => {
+    if (state.route) {
+      state.route.hasFailed = true;
+      element("answer").textContent = `Out of date: ${describe(state.route)}`;
+    }
+    throw error;
+  }),
+);
+
+async function showRoute() {
   const ends = state.ends;
   if (ends.length < 2) return;
   const route = await fetchRoute(ends).catch((error) => {
@@ -322,7 +329,7 @@ const loadRoute = coalesced(async () => {
     if (error.cause !== 400 && error.cause !== 404) throw error;
     if (ends === state.ends) setEnds([], error.message);
   });
-  const notes = route && !route.steps ? await describeEnds(route, ends) : "";
+  const notes = route && !route.steps ? await describeEnds(route, ends) : route?.note;
   const hasTurns = route?.reachable && state.isMap && !route.steps;
   const steps = hasTurns ? await directions(placesOf(ends, route)) : (route?.steps ?? []);
   if (ends !== state.ends) return;
@@ -331,12 +338,14 @@ const loadRoute = coalesced(async () => {
   const shapeOf = ({ geometry, summary }) => `${geometry} ${summary}`;
   if (state.route && shapeOf(state.route) !== shapeOf(route)) {
     state.before = state.route;
-    element("change").textContent = `Before run ${route.run}: ${describe(state.before)}`;
+    // The timetables' runs are not those of the status line.
+    const when = route.steps ? "Before" : `Before run ${route.run}`;
+    element("change").textContent = `${when}: ${describe(state.before)}`;
   }
   state.route = route;
   element("answer").textContent = describe(route);
   draw();
-});
+}
 
 const loadAreas = coalesced(async () => {
   const [start, minutes] = [state.ends[0], element("reach").value];
@@ -344,10 +353,11 @@ const loadAreas = coalesced(async () => {
   const began = performance.now();
   state.areasDue = Number.POSITIVE_INFINITY;
   const seconds = minutes.split(",").map((each) => each * 60);
-  const [stamp, by, chosen] = [transitStamp(), element("by").value, profile()];
+  const [stamp, by, chosen, leave] = [transitStamp(), element("by").value, profile(), state.leave];
   const terms = ridesTransit() ? `mode=transit&${riderTerms()}` : knownRun();
   const areas = await call(`/v1/isochrone?from=${start}&seconds=${seconds}&${terms}`)
     .catch((error) => {
+      if (state.areas) state.areas.hasFailed = true;
       if (mayPass(error)) throw error;
       return { run: state.run, features: [], refusal: `No areas: ${error.message}.` };
     })
@@ -355,7 +365,7 @@ const loadAreas = coalesced(async () => {
       state.areasDue = 2 * performance.now() - began + AREAS_REST_MS;
     });
   if (start !== state.ends[0] || minutes !== element("reach").value) return;
-  if (by !== element("by").value || chosen !== profile()) return;
+  if (by !== element("by").value || chosen !== profile() || leave !== state.leave) return;
   showAreas({ ...areas, stamp }, areas.refusal ? [] : minutes.split(","));
 });
 
@@ -395,6 +405,7 @@ function saveAddress() {
     from,
     to,
     ...Object.fromEntries(CHOICES.map((id) => [id, element(id).value])),
+    leave: state.leave?.toISOString().replace(":00.000", ""),
   })
     .filter(([, value]) => value)
     .map(([name, value]) => `${name}=${value}`);
@@ -410,6 +421,8 @@ function followQuery() {
     element(id).value = query.get(id);
     if (element(id).selectedIndex < 0) element(id).value = "";
   }
+  setLeave(query.get("leave"));
+  element("leave").value = state.leave ? inBrowsersTime(state.leave) : "";
   if (!query.get("from")) return;
   const given = [query.get("from"), query.get("to")].filter(Boolean);
   chooseEnds(given.map((end) => end.split(",").map(encodeURIComponent)));
@@ -535,60 +548,69 @@ function followAddress() {
   }
 }
 
-// A service answers from its cache even while the cluster is down. Only a fresh lookup tells.
-async function watchRuns() {
-  if (state.bounds && !document.hidden && performance.now() - state.runSeenAt > QUIET_MS) {
-    try {
-      await call(`/v1/roads?box=0,0,0,0&most=1&wait_ms=${STATUS_TIMEOUT_MS}${forProfile()}`);
-      noteFresh();
-    } catch (error) {
-      if (error.cause === 503) {
-        element("stale").textContent =
-          `The cluster is not finishing runs, so answers are stale: they are from run ${state.run}.`;
-      }
-    }
-  }
-  setTimeout(watchRuns, QUIET_MS / 4);
+const noteRun = watchRuns(
+  () => state.hasRoads && `/v1/roads?box=0,0,0,0&most=1${forProfile()}`,
+  () => `The cluster is not finishing runs, so answers are stale: they are from run ${state.run}.`,
+);
+const noteTransitRun = watchRuns(
+  () => state.hasTimetables && ridesTransit() && "/v1/journeys?from=0,0&to=1,0&within_s=1",
+  () => "The timetables are not being updated, so journeys are stale: they may lack delays.",
+);
+
+function followRoads(status) {
+  state.profiles = status.profiles ?? {};
+  listProfiles();
+  const shown = profile() ? state.profiles[profile()] : status;
+  if (!shown) throw new Error(`The profile ${profile()} is not loaded.`);
+  element("status").textContent = `Run ${shown.run}, ${shown.edges.toLocaleString("en")} edges`;
+  if (shown.run > state.run) noteRun();
+  state.run = shown.run;
 }
 
-function noteFresh() {
-  state.runSeenAt = performance.now();
-  element("stale").textContent = "";
+function followTransit(transit) {
+  const run = transit?.run ?? 0;
+  if (run > state.transitRun) noteTransitRun();
+  Object.assign(state, { transitRun: run, hasTimetables: Boolean(transit) });
+  element("transit").hidden = !transit && !ridesTransit();
+  const [byRoad, , withDrive] = element("by").options;
+  const traveller = profile() || "car";
+  if (byRoad.text !== traveller) byRoad.text = traveller;
+  byRoad.disabled = withDrive.disabled = !state.hasRoads;
+  if (state.hasRoads) return;
+  element("by").value = "transit";
+  element("status").textContent = "Timetables, and no map";
+}
+
+async function followStatus() {
+  const status = await call("/v1/status", STATUS_TIMEOUT_MS);
+  const bounds = status.bounds ?? status.transit?.bounds;
+  if (!bounds && "edges" in status) {
+    throw new Error("This graph has no coordinates; load it with --coords.");
+  }
+  if (!bounds) throw new Error("This page needs a map or a timetable, and none is loaded.");
+  Object.assign(state, { bounds, hasRoads: Boolean(status.bounds), isMap: status.map });
+  if (state.hasRoads) followRoads(status);
+  followTransit(status.transit);
+  element("credit").hidden = !status.map;
+  if (view.scale === 0) followAddress();
+  if (isOutdated(state.route)) loadRoute();
+  const due = !document.hidden && performance.now() > state.roadsDue;
+  if (state.run !== state.roadsRun && due) loadRoads();
+  const rested = !document.hidden && performance.now() > state.areasDue;
+  if (isOutdated(state.areas) && rested) loadAreas();
 }
 
 async function poll() {
-  try {
-    const status = await call("/v1/status", STATUS_TIMEOUT_MS);
-    if (!("edges" in status)) throw new Error("This page needs a map, and none is loaded.");
-    if (!status.bounds) throw new Error("This graph has no coordinates; load it with --coords.");
-    element("problem").textContent = "";
-    state.profiles = status.profiles ?? {};
-    listProfiles();
-    const shown = profile() ? state.profiles[profile()] : status;
-    if (!shown) throw new Error(`The profile ${profile()} is not loaded.`);
-    element("status").textContent = `Run ${shown.run}, ${shown.edges.toLocaleString("en")} edges`;
-    element("credit").hidden = !status.map;
-    state.bounds = status.bounds;
-    state.isMap = status.map;
-    if (view.scale === 0) followAddress();
-    if (shown.run > state.run) noteFresh();
-    state.run = shown.run;
-    element("transit").hidden = !status.transit && !ridesTransit();
-    state.transitRun = status.transit?.run ?? 0;
-    if (isOutdated(state.route)) loadRoute();
-    const due = !document.hidden && performance.now() > state.roadsDue;
-    if (shown.run !== state.roadsRun && due) loadRoads();
-    const rested = !document.hidden && performance.now() > state.areasDue;
-    if (isOutdated(state.areas) && rested) loadAreas();
-  } catch (error) {
-    complain(error);
-  }
+  await attempt(followStatus);
   setTimeout(poll, POLL_MS);
 }
 
 function click({ x, y, shiftKey }) {
-  if (element("closing").checked || shiftKey) toggleRoad(x, y).catch(complain);
-  else pickEnd(x, y);
+  if (element("closing").checked || shiftKey) {
+    toggleRoad(x, y).catch((error) => {
+      element("write").textContent = wordsFor(error);
+    });
+  } else pickEnd(x, y);
 }
 
 // A click waits to see whether it is half of a double one, which zooms in.
@@ -634,6 +656,7 @@ element("reach").addEventListener("change", () => {
   saveAddress();
   changeAreas();
 });
+element("leave").addEventListener("change", () => setLeave(element("leave").value));
 element("transit").addEventListener("change", () => {
   if (state.ends.length > 0) chooseEnds([...state.ends]);
   saveAddress();
@@ -671,4 +694,3 @@ addEventListener("resize", () => {
 });
 followQuery();
 poll();
-watchRuns();

@@ -95,6 +95,7 @@ function isPassing(cluster) {
     space.partitions.flatMap((each, i) => (each.leader ? [] : [`${i} of ${space.name}`])),
   );
   leaderless = new Set(cluster.available || partitions.length ? partitions : ["control"]);
+  if (cluster.nodes.some((node) => node.state === "down")) return false;
   return before !== null && leaderless.size > 0 && leaderless.isDisjointFrom(before);
 }
 
@@ -303,6 +304,8 @@ async function showSpace(space) {
       paused: program.paused_rules.includes(rule.name),
     };
   });
+  // These figures are newer than the survey.
+  if (countSilent(stats) && byId("health").classList.contains("good")) showPill("warn", "degraded");
   showFigures(stats, rules);
   drawRules(byId("graph"), program.types, stats.tuples, rules, hedged(stats));
   showPartitions(space.partitions, stats);

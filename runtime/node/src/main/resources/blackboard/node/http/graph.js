@@ -72,7 +72,8 @@ export function drawRules(svg, types, tuples, rules, count) {
   const ruleShapes = (rule) => {
     const y = yOf(rules, rule);
     const live = rule.rate > 0 ? "live" : "";
-    const pace = rule.paused ? "paused" : `${count(rule.rate)}/s`;
+    const brief = (figure) => count(figure).replace("unknown", "?");
+    const pace = rule.paused ? "paused" : `${brief(rule.rate)}/s`;
     return [
       edge(TYPE_WIDTH + 1, yOf(read, rule.trigger), ruleX, y, live),
       ...rule.inputs.map((input) => edge(TYPE_WIDTH + 1, yOf(read, input.type), ruleX, y, "input")),
@@ -82,7 +83,7 @@ export function drawRules(svg, types, tuples, rules, count) {
         y,
         RULE_WIDTH,
         rule.name,
-        `${pace} · backlog ${count(rule.backlog)} · waiting ${count(rule.blocked)}`,
+        `${pace} · backlog ${brief(rule.backlog)} · waiting ${brief(rule.blocked)}`,
         "rule",
       ),
     ];

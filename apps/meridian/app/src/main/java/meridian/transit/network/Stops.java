@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import meridian.graph.BadInputException;
 import meridian.graph.Earth;
 import meridian.graph.Numbers;
+import meridian.index.position.Box;
 import meridian.rules.transit.Entry;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.index.ItemVisitor;
@@ -47,6 +49,13 @@ public final class Stops {
 
   public int count() {
     return all.size();
+  }
+
+  public Optional<Box> bounds() {
+    return Optional.ofNullable((Envelope) positions.getRoot().getBounds())
+        .map(it ->
+            new Box(
+                (int) it.getMinX(), (int) it.getMinY(), (int) it.getMaxX(), (int) it.getMaxY()));
   }
 
   public Entry.Stop get(int stop) {
