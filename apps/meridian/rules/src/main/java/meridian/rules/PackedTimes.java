@@ -37,7 +37,7 @@ final class PackedTimes {
       do {
         long low = rest & 0x7f;
         rest >>>= 7;
-        bytes[size >> 3] |= (rest == 0 ? low : low | 0x80) << Byte.SIZE * (size & 7);
+        bytes[size >> 3] |= (rest == 0 ? low : low | 0x80) << (Byte.SIZE * (size & 7));
         size++;
       } while (rest != 0);
     }
@@ -54,7 +54,7 @@ final class PackedTimes {
       int shift = 0;
       byte next;
       do {
-        next = (byte) (bytes[at >> 3] >>> Byte.SIZE * (at & 7));
+        next = (byte) (bytes[at >> 3] >>> (Byte.SIZE * (at & 7)));
         zigzag |= (next & 0x7f) << shift;
         shift += 7;
         at++;
