@@ -62,11 +62,10 @@ public record CoordinatorState(List<Phase> phases, List<Ending> endings) {
   /**
    * Whether a tier's partitions need not hear yet that it has ended its run. Nobody can read that
    * run soon, and under load they are first told of the next, which closes it in the same entry.
-   * Once the last tier has entered the run, even ahead, its announcement may come to wait for them.
    */
   public boolean mayKeepEnd(int tier) {
     Phase phase = phases.get(tier);
-    return !phase.isAdmitted() && !phase.paused() && last().nextRun() <= phase.closed();
+    return !phase.isAdmitted() && !phase.paused() && last().nextSealedRun() <= phase.closed();
   }
 
   /** A tier ends its run, with this report. */
