@@ -27,8 +27,7 @@ This is the path from an acknowledgement to a service, with the means of a run o
 2. **A report from before a seal counts,** if it says that its partition had accepted every chunk that the seal names. The seal used to cost each tier a round trip to all its machines, one tier after another, however early the work was done.
    A partition to which nobody has sent lately does not wait at all. The list of accepted chunks is new on the wire, so this waits for `cluster finalize`.
 3. **An opening names only its own run's chunks.** The door is runs ahead of the top, and sends to every level. Each opening had its partitions store those later chunks, in an entry for which the run waited.
-4. **A tier hears of its end once the last tier has entered the run,** even ahead. Otherwise the announcement would begin to wait for the subtrees only when all else was done.
-5. **Runs keep apart by the median of a tier's last five times,** and not by the last.
+4. **Runs keep apart by the median of a tier's last five times,** and not by the last.
 
 ## Figures
 
@@ -41,7 +40,8 @@ A hop took 1 ms, a sync 1 and a batch 2, and tasks took no time. Every row had t
 | Taller subtrees, with 3 | 261 | 361 | 512 |
 | And working ahead | 253 | 352 | 480 |
 | And 2 | 239 | 334 | 474 |
-| And each tier told of its end at once, which is nearly 4 | 240 | 333 | 564 |
+
+With 2, a partition's report and its seal often cross, and it then reports twice, as it always did.
 
 ## Is the spacing right?
 
@@ -59,10 +59,47 @@ The run on 320 nodes was replayed, with each tier's real times and stalls, under
 **The guess that tiers which only wait need no spacing was wrong.** A tier takes one run at a time whatever it spends the time on. The tail's differences rest on a few stalls, and are hardly more than noise.
 The median was kept since that run shows the subtrees idle for 400 ms after a stall of 676 in another tier.
 
+## A death
+
+The simulator killed the leader of one partition after another, with no theft. Each cell is the worst freshness around a death, in ms, where calm seconds have 165 to 190.
+
+| The node led | Killed, of 120 nodes | Silent, of 120 | Killed, of 48 | Silent, of 48 |
+|---|--:|--:|--:|--:|
+| A subtree or an upper cell | 176 to 203 | 374 to 492 | | 350 to 436 |
+| The door | 180 to 191 | 394 to 421 | | 423 to 506 |
+| The coordinator | 202 to 208 | 455 to 485 | 254 to 314 | 492 to 578 |
+
+So a death costs the time until it is noticed, once, and little else. **The guess that a new coordinator's question is dear was wrong:** among 120 nodes it adds about 20 ms.
+Among 48 its first probes took 130 ms to leave, where the last coordinator's had taken 30. Such a cluster kept no [standby links](a-thousand-nodes-at-full-load.md#3-a-new-leaders-handshakes), and a node dials two others at a time. The question was left as it is.
+
+On the 320 nodes the deaths themselves hardly showed. Their cost came later, in the 45 s before a rebuild, when a group needs both of the replicas that it has left.
+One of those stood still for half a second, its leader resigned, and two groups then took 0.9 s to elect the same leaders again, while the link came and went.
+A candidate asked again for a trial vote when a voter came back, but not for a real one, and so waited for its next attempt. It now asks for both.
+In 60 simulated groups of two whose follower stalled three times, the worst waits after the last stall were 595, 483, 368 and 140 ms, and are now 364, 126, 101 and 59.
+
+## What a write waits for
+
+With one door a write takes one commit, and waits for no cut. With three, its key's home is mostly another door, so it takes two commits, and the slowest of three.
+On the same 16 machines the median was 37 ms with three doors whose commits took 9, and 32 with one whose commits took 15. So a wide space has one door.
+
+There were 31 seconds in which a sampled write to the one door took over 100 ms. The twelve with five such writes or more all had a handover of the door, or a door whose machine was losing a seventh of its time or more.
+
+The one wait by design is [the door's rest](writes-that-share-an-entry.md) of up to 16 ms between entries, which was meant for spaces in which every partition takes writes.
+Three nodes on four shared cores took 60,000 updates a second, with the rest switched every 5 s for 90 s.
+
+| The longest rest, ms | Acknowledgements: p50 | p90 | p99 | Nodes' cores | MB/s written |
+|--:|--:|--:|--:|--:|--:|
+| 16 | 15.9 | 32 | 75 | 1.60 | 68 |
+| 4 | 6.7 | 26 | 58 | 1.78 | 96 |
+| 0 | 5.4 | 31 | 84 | 1.69 | 100 |
+
+Those bytes matter where three nodes share a disk, and not among many. So the rest is now 4 ms only where the first tier has at most a 24th of the partitions.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
+| A tier hears of its end once the last tier has entered the run ahead, and not only at its seal | Built, in "End a run that was done ahead without a round of seals", and taken out again. Under harsher theft it gave 406 / 637 ms against 402 / 635, for a tenth more entries: the next run's opening mostly comes as soon. |
 | Every tier that works ahead logs that its cut has passed, so that no announcement waits for it | Tried in the simulator. It gained 8 ms at the median in one layout and nothing in the other, since services still wait for each leader's push. It costs an entry and a report. |
 | Announce without the reports of the end, if the cut passed in less time than a partition waits before it tears | A version would then be whole only while clocks behave. |
 | The subtrees enter a run before the door has cut it | Their writes and takes would wait for that cut. It is a third entry in each run, to save at most 30 ms. |

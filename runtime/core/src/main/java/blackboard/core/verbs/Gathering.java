@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.PartitionTable;
+
 /**
  * In a space that works in runs, lets calls that come thick and fast wait for each other. An entry
  * costs three syncs and four frames however few writes it holds, and a leader that proposed them as
@@ -17,10 +19,25 @@ final class Gathering {
   private static final int LONGEST_ENTRY_MILLIS = 48;
   private static final int PARTS_PER_REST = 4;
 
+  /**
+   * Where few of many partitions take the writes, their entries are a small part of the cost, and
+   * their rests a large part of a write's delay (journal/a-shorter-chain.md).
+   */
+  private static final int LONGEST_MILLIS_IF_FEW = 4;
+
+  private static final int PARTITIONS_FOR_EACH_OF_FEW = 24;
+
+  private final int longestMillis;
   private long admittedMillis = Long.MAX_VALUE;
   private long runMillis;
   private long crowdedUntilMillis;
   private long restEndMillis;
+
+  Gathering(PartitionTable table, int tier) {
+    boolean isOneOfFew =
+        tier == 0 && PARTITIONS_FOR_EACH_OF_FEW * table.size(0) <= table.partitions();
+    longestMillis = isOneOfFew ? LONGEST_MILLIS_IF_FEW : LONGEST_MILLIS;
+  }
 
   void runAdmitted(long millis) {
     runMillis = millis > admittedMillis ? millis - admittedMillis : 0;
@@ -50,7 +67,7 @@ final class Gathering {
   }
 
   private long restMillis() {
-    return Long.highestOneBit(Math.min(LONGEST_MILLIS, runMillis / RESTS_PER_RUN));
+    return Long.highestOneBit(Math.min(longestMillis, runMillis / RESTS_PER_RUN));
   }
 
   long entryMillis() {

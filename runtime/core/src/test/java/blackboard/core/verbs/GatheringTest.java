@@ -2,11 +2,15 @@ package blackboard.core.verbs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.space.PartitionTable;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GatheringTest {
+  private static final PartitionTable ONE_TIER = new PartitionTable(PartitionTable.ONE_TIER, 256);
+
   private static long rest(long runMillis, int calls, long nodeMillis) {
-    var gathering = new Gathering();
+    var gathering = new Gathering(ONE_TIER, 0);
     gathering.runAdmitted(0);
     gathering.runAdmitted(runMillis);
     gathering.served(calls, runMillis, nodeMillis);
@@ -28,7 +32,7 @@ class GatheringTest {
 
   @Test
   void aCallThatPrecedesAWriteWaitsForAQuarterOfARestAndTheNextRestEndsAsUsual() {
-    var gathering = new Gathering();
+    var gathering = new Gathering(ONE_TIER, 0);
     gathering.runAdmitted(0);
     gathering.runAdmitted(1024);
     gathering.served(2, 1024, 1024);
@@ -41,7 +45,7 @@ class GatheringTest {
 
   @Test
   void loneCallsRestOnlyForAWhileAfterSomeHaveSharedABatch() {
-    var gathering = new Gathering();
+    var gathering = new Gathering(ONE_TIER, 0);
     gathering.runAdmitted(0);
     gathering.runAdmitted(1024);
     gathering.served(2, 1024, 1024);
@@ -50,5 +54,17 @@ class GatheringTest {
     assertThat(gathering.restEndMillis()).isEqualTo(1056);
     gathering.served(1, 2048, 2048);
     assertThat(gathering.restEndMillis()).isEqualTo(1056);
+  }
+
+  @Test
+  void aFewPartitionsThatTakeTheWritesOfManyRestOnlyBriefly() {
+    var table = new PartitionTable(List.of(3, 509), 256);
+    for (int tier = 0; tier < 2; tier++) {
+      var gathering = new Gathering(table, tier);
+      gathering.runAdmitted(0);
+      gathering.runAdmitted(1024);
+      gathering.served(2, 1024, 1024);
+      assertThat(gathering.restEndMillis() - 1024).isEqualTo(tier == 0 ? 4 : 16);
+    }
   }
 }
