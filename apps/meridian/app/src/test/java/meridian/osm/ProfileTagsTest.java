@@ -210,11 +210,12 @@ class ProfileTagsTest {
   void onlyAHeavyTruckObeysTheTagsForThose(String tags, String wanted) {
     String file =
         """
-        {"name":"van","like":"truck","size":{"weight":%s},"if_tagged":{"busway":"hgv"}}\
+        {"name":"van","like":"truck","size":{"weight":WEIGHT},"if_tagged":{"busway":"hgv"}}\
         """;
     assertThat(
             Stream.of("3.5", "3.6")
-                .map(weight -> ProfileFile.parse(file.formatted(weight), "van.json").profile())
+                .map(weight ->
+                    ProfileFile.parse(file.replace("WEIGHT", weight), "van.json").profile())
                 .map(it -> WayUse.of(tags("highway=primary," + tags), it).orElseThrow())
                 .map(it -> "" + letter(it.forward().verdict())))
         .containsExactly(wanted.split(" "));

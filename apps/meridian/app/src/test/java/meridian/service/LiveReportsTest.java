@@ -224,7 +224,7 @@ class LiveReportsTest {
     var minutes = new ArrayList<>(IntStream.rangeClosed(1, 12).boxed().toList());
     Collections.shuffle(minutes, new Random(1));
     for (int minute : minutes) {
-      JsonNode reply = postDataset("", at("07:00") + 60 * minute, minute);
+      JsonNode reply = postDataset("", at("07:00") + 60L * minute, minute);
       // Without a look between them, only the rules know of the one before.
       if (minute % 2 == 0) continue;
       int newest = Collections.max(minutes.subList(0, minutes.indexOf(minute) + 1));

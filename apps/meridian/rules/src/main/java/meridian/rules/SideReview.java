@@ -26,6 +26,8 @@ public record SideReview(
   }
 
   /**
+   * One space's map.
+   *
    * @param suffix what its space's name adds to the car's, which a restore may change
    */
   public record Due(String suffix, long map) {}

@@ -60,9 +60,8 @@ final class LateVehicles {
   }
 
   private static boolean areAlike(@Nullable Placement one, @Nullable Placement other) {
-    return one == null || other == null
-        ? one == null && other == null
-        : one.order() == other.order() && runOf(one).start() == runOf(other).start();
+    if (one == null || other == null) return one == null && other == null;
+    return one.order() == other.order() && runOf(one).start() == runOf(other).start();
   }
 
   private static Run runOf(Placement placement) {

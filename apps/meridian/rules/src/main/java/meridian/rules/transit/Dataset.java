@@ -16,6 +16,8 @@ public record Dataset(long feed, long madeAt, long endMillis) {
   }
 
   /**
+   * Whether a message is to be passed over.
+   *
    * @param timestamp the message's own, or 0 if it has none
    */
   public boolean outdates(Message message, long timestamp) {

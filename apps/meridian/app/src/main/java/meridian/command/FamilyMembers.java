@@ -1,4 +1,4 @@
-package meridian.index.load;
+package meridian.command;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Companions;
@@ -6,6 +6,7 @@ import blackboard.client.SpaceInfo;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.index.MeridianSpace;
+import meridian.index.load.ProfileList;
 import meridian.transit.store.TransitSpace;
 
 /** Tells {@code blackboard protect} of a car's profiles and timetables. */
