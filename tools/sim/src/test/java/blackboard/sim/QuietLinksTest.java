@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Tuning;
+import blackboard.wire.Group;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,35 @@ class QuietLinksTest {
 
     // With 14 links that beat every 400 ms, and one every 50, it was 560.
     assertThat(frames.get()).isLessThan(130);
+  }
+
+  @Test
+  void followersBeatPromptlyOnlyToTheirLeader() {
+    Group group = script.partition(5);
+    script.runFor(5 * SECONDS);
+    int leader = script.leader(group).id();
+    List<Integer> followers = new ArrayList<>(script.placement(group).replicas());
+    followers.remove(Integer.valueOf(leader));
+
+    assertThat(framesASecond(followers.get(0), followers.get(1))).isLessThan(8);
+    assertThat(framesASecond(followers.get(0), leader)).isGreaterThan(18);
+    assertThat(framesASecond(leader, followers.get(0))).isGreaterThan(18);
+
+    script.leader(group).kill();
+    script.runFor(SECONDS);
+    assertThat(framesASecond(followers.get(0), followers.get(1))).isGreaterThan(18);
+    assertThat(framesASecond(followers.get(1), followers.get(0))).isGreaterThan(18);
+  }
+
+  private int framesASecond(int sender, int receiver) {
+    var frames = new AtomicInteger();
+    List<String> ends = List.of(SimNode.addressOf(sender), SimNode.addressOf(receiver));
+    script
+        .world
+        .network()
+        .tap((from, to, _) -> frames.addAndGet(ends.equals(List.of(from, to)) ? 1 : 0));
+    script.runFor(SECONDS);
+    return frames.get();
   }
 
   @Test

@@ -28,12 +28,9 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
   /** A link is as bad from either end, but only a slow node has mostly bad ones. */
   private static int ofBetterHalf(
       List<Links.Partner> partners, ToIntFunction<Links.Partner> figure) {
-    return partners.stream()
-        .mapToInt(figure)
-        .sorted()
-        .skip(Math.max(0, partners.size() - 1) / 2)
-        .findFirst()
-        .orElse(0);
+    int[] figures =
+        partners.stream().filter(Links.Partner::isWellTimed).mapToInt(figure).sorted().toArray();
+    return figures.length == 0 ? 0 : figures[(figures.length - 1) / 2];
   }
 
   /** How a node is out of line, with words for a user. */

@@ -171,6 +171,10 @@ final class Replica implements Environment {
     return raft.leader() == node || raft.members().contains(node);
   }
 
+  boolean followsOtherThan(int node) {
+    return raft.leader() != 0 && raft.leader() != node && !leads();
+  }
+
   /** What its rows take, or will once it has caught up. */
   long countExpectedBytes() {
     countedBytes =

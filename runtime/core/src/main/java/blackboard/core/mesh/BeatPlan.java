@@ -58,7 +58,12 @@ final class BeatPlan {
     sinceBeatMillis += millis;
     sinceUrgedMillis += millis;
     // A tick that has just become longer must not break the last promise.
-    int waitedMillis = sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
+    long waitedMillis = sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
+    if (rhythm.beatsOnDemand()) {
+      // Ticks are all a little late, which adds up over a long promise.
+      long clockMillis = (links.nanos() - beatNanos) / 1_000_000;
+      waitedMillis = Math.max(waitedMillis, clockMillis + rhythm.beatMillis() / 2);
+    }
     if (waitedMillis < Math.min(promiseMillis, LOOSE_BEAT_MILLIS)) {
       return false;
     }
@@ -81,10 +86,7 @@ final class BeatPlan {
     return isDue;
   }
 
-  private boolean isQuietBeatDue(int millis, int countedMillis) {
-    // Ticks are all a little late, which adds up over seconds.
-    long waitedMillis =
-        Math.max(countedMillis, (links.nanos() - beatNanos) / 1_000_000 + rhythm.beatMillis() / 2);
+  private boolean isQuietBeatDue(int millis, long waitedMillis) {
     return waitedMillis
             >= (hasReadSinceBeat ? Math.min(promiseMillis, UNHURRIED_BEAT_MILLIS) : promiseMillis)
         || wasUrged()

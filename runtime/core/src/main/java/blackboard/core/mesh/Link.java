@@ -138,6 +138,10 @@ final class Link implements Network.Receiver {
     return isDoubted || silentMillis > heardPromiseMillis + slackMillis;
   }
 
+  boolean isQuiet() {
+    return plan.isQuiet();
+  }
+
   boolean isPeerQuiet() {
     return isPeerQuiet;
   }
@@ -451,12 +455,6 @@ final class Link implements Network.Receiver {
   void sendBeat() {
     plan.planOutOfTurn();
     sendPlannedBeat();
-  }
-
-  void sendBeatIfQuiet() {
-    if (plan.isQuiet()) {
-      sendBeat();
-    }
   }
 
   private void sendPlannedBeat() {

@@ -56,6 +56,9 @@ final class SpeedMeter implements IntFunction<Processor> {
   /** An idle process loses nothing by it, and the wakings would be much of what it does. */
   private boolean mindsTheft;
 
+  /** Where Linux shows the theft, an idle process's wakings would only add to it. */
+  private boolean triesInstants;
+
   SpeedMeter(int cores, Consumer<Throwable> failed) {
     this.thread = new Pool("speed", 1, failed);
     this.cores = cores;
@@ -76,7 +79,7 @@ final class SpeedMeter implements IntFunction<Processor> {
   }
 
   private void read(long startNanos, long gapNanos) {
-    int missedPercent = mindsTheft ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
+    int missedPercent = triesInstants ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
     RunQueue.Times times = queue.take();
     long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
     readAtNanos += elapsedNanos;
@@ -89,7 +92,9 @@ final class SpeedMeter implements IntFunction<Processor> {
             (int) (100 + 100 * times.waitedNanos() / neededNanos),
             stolenPercent,
             (int) (100 * ran / elapsedNanos / cores));
-    mindsTheft = ran >= WORKING_CORES * elapsedNanos || stolenPercent >= NOTABLE_PERCENT;
+    boolean works = ran >= WORKING_CORES * elapsedNanos;
+    mindsTheft = works || stolenPercent >= NOTABLE_PERCENT;
+    triesInstants = mindsTheft && (works || hostsPercent < NOTABLE_PERCENT);
     reading.set(false);
   }
 

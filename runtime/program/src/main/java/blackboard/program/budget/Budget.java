@@ -69,7 +69,7 @@ public final class Budget {
     return Watchdog.HOARDERS_STOPPED.get();
   }
 
-  /** Rises at least every 25 ms or so, once any program has been loaded. */
+  /** Rises at least every 25 ms or so, while any program's code runs. */
   public static int pulse() {
     return Watchdog.TICKS.get();
   }
@@ -175,6 +175,7 @@ public final class Budget {
     if (depth++ == 0) {
       repeatable = mayRepeat;
       CALL.setOpaque(this, call + 1);
+      Watchdog.wakeIfDozing();
     }
   }
 
@@ -213,9 +214,14 @@ public final class Budget {
     }
   }
 
+  /** Rises with each piece. Any thread may ask. */
+  long calls() {
+    return (long) CALL.getOpaque(this);
+  }
+
   /** The piece that runs now, or 0. Any thread may ask. */
   long running() {
-    long now = (long) CALL.getOpaque(this);
+    long now = calls();
     return now % 2 == 1 ? now : 0;
   }
 

@@ -19,6 +19,15 @@ public final class Watchdog {
   /** A long task is looked at more often, since it can fill a heap at gigabytes a second. */
   private static final long CLOSE_TICK_NANOS = 2_000_000;
 
+  /**
+   * After so many ticks without a piece it dozes, until one begins. Most nodes of a large cluster
+   * run none, and on shared hosts each waking of a core delays the neighbours.
+   */
+  private static final int IDLE_TICKS = 40;
+
+  /** The {@link Reserve} must be touched now and then, or the collector would free it. */
+  private static final long DOZE_NANOS = 500_000_000;
+
   /** Switching checks on or off recompiles a program, so they stay on in case more tasks loop. */
   private static final int CHECKING_TICKS = 400;
 
@@ -53,6 +62,12 @@ public final class Watchdog {
   private static final Object LOOKING = new Object();
   private static volatile long usedBytesAtLastLook;
 
+  private static volatile boolean isDozing;
+
+  // Only the watchdog's thread uses these.
+  private static long callsSeen;
+  private static int idleTicks;
+
   private Watchdog() {}
 
   static Budget newBudget() {
@@ -85,6 +100,13 @@ public final class Watchdog {
 
   static void wake() {
     LockSupport.unpark(THREAD);
+  }
+
+  static void wakeIfDozing() {
+    if (isDozing) {
+      isDozing = false;
+      wake();
+    }
   }
 
   /** Called by whichever thread first misses the {@link Reserve}. The others wait here. */
@@ -160,10 +182,29 @@ public final class Watchdog {
     reserveIsSpent();
     Reserve.renew();
     boolean longTask = look() || Retrial.isUnderWay();
-    LockSupport.parkNanos(longTask ? CLOSE_TICK_NANOS : TICK_NANOS);
+    boolean dozes = mayDoze(longTask);
+    LockSupport.parkNanos(dozes ? DOZE_NANOS : longTask ? CLOSE_TICK_NANOS : TICK_NANOS);
     if (!longTask) {
       TICKS_LEFT.replaceAll(Watchdog::countDown);
     }
+  }
+
+  /** The flag goes up a tick early, so that a piece which misses it is seen by that tick. */
+  private static boolean mayDoze(boolean longTask) {
+    long calls = 0;
+    boolean isBusy = longTask;
+    for (Watched watched : THREADS) {
+      calls += watched.budget.calls();
+      isBusy |= watched.budget.running() != 0;
+    }
+    synchronized (TICKS_LEFT) {
+      isBusy |= TICKS_LEFT.values().stream().anyMatch(ticks -> ticks > 0);
+    }
+    idleTicks = isBusy || calls != callsSeen ? 0 : Math.min(idleTicks, IDLE_TICKS) + 1;
+    callsSeen = calls;
+    boolean wasFlagged = isDozing;
+    isDozing = idleTicks >= IDLE_TICKS;
+    return wasFlagged && isDozing;
   }
 
   /** Returns whether any piece that can be stopped has run since the last look. */

@@ -49,6 +49,11 @@ class RetrialTest {
     assertThat(outcomes("impossible")).containsExactly("done");
   }
 
+  @Test
+  void theWatchdogDozesAndStillStopsAHoarder() throws Exception {
+    assertThat(outcomes("dozing")).singleElement().asString().startsWith("stopped");
+  }
+
   private static List<String> outcomes(String name) throws Exception {
     Process process =
         new ProcessBuilder(
@@ -83,10 +88,22 @@ class RetrialTest {
         pieces.add(start(() -> hold(8)));
         IntStream.range(0, 4).forEach(_ -> pieces.add(start(() -> hold(0.5))));
       }
+      case "dozing" -> {
+        awaitDoze();
+        pieces.add(start(() -> hold(0.5)));
+      }
       case "impossible" -> runBesideImpossibleRequests(pieces);
       default -> pieces.add(start(() -> hold(0.5)));
     }
     pieces.forEach(piece -> System.out.println(piece.join()));
+  }
+
+  private static void awaitDoze() {
+    int before;
+    do {
+      before = Budget.pulse();
+      LockSupport.parkNanos(1_000_000_000);
+    } while (Budget.pulse() - before > 3);
   }
 
   private static void litterBesideGrowth(List<CompletableFuture<String>> pieces) {
