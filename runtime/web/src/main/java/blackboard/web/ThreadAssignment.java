@@ -2,10 +2,12 @@ package blackboard.web;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,6 +19,11 @@ import java.util.function.Supplier;
  * request does, so under a steady load the connections gather on as few threads as can carry it.
  */
 final class ThreadAssignment {
+  /** From this share of busy cores on, requests wait longer for a core than for a nap. */
+  private static final double FULL_MACHINE = 0.7;
+
+  private static final long MACHINE_LOOK_NANOS = 400_000_000;
+
   private final List<EventLoop> threads = new ArrayList<>();
   private final AtomicLongArray threadIds;
   private final AtomicInteger seats = new AtomicInteger();
@@ -26,6 +33,7 @@ final class ThreadAssignment {
   private final long[] usedNanos;
   private final long[] busyNanos;
   private long lookedNanos = System.nanoTime();
+  private long machineLookedNanos = lookedNanos;
 
   /** How many of the threads, from the first, serve busy connections. */
   volatile int working;
@@ -74,6 +82,19 @@ final class ThreadAssignment {
     }
     lookedNanos = now;
     working = staffing.after(busy);
+    if (now - machineLookedNanos > MACHINE_LOOK_NANOS) {
+      machineLookedNanos = now;
+      // Only busy threads nap, so a server that has none need not ask the system.
+      boolean isThrifty = Arrays.stream(busy).sum() > 1 && machineLoad() > FULL_MACHINE;
+      selects.forEach(select -> select.isThrifty = isThrifty);
+    }
     lookLater();
+  }
+
+  /** The share of the cores that were busy since the last call, or negative if that is unknown. */
+  private static double machineLoad() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean system
+        ? system.getCpuLoad()
+        : -1;
   }
 }

@@ -36,6 +36,13 @@ class BatchingSelectTest {
   }
 
   @Test
+  void onAFullMachineItNapsLongerButStillOnlyAfterMany() throws Exception {
+    select.isThrifty = true;
+    for (int sockets : new int[] {2, 0, 5, 0, 0, 1000, 0}) round(sockets, false);
+    assertThat(naps).containsExactly(20 * REQUEST_NANOS, 4 * BatchingSelect.LONGEST_NAP_NANOS);
+  }
+
+  @Test
   void itNeitherNapsNorSleepsWhileATaskWaits() throws Exception {
     round(10, false);
     assertThat(round(0, true)).isZero();

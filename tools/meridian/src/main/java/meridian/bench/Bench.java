@@ -43,6 +43,11 @@ public final class Bench {
   private static final int UPDATES_PER_CONNECTION = 4000;
   private static final int TICK_MICROS = 1000;
   private static final long POLL_NANOS = 250_000;
+
+  /** A driver of so many a second is filling the machine that it measures, and polls less often. */
+  private static final int MANY_LOOKUPS = 150_000;
+
+  private static final long THRIFTY_POLL_NANOS = 1_000_000;
   private static final int PROBE_MILLIS = 5;
   private static final int DRAIN_SECONDS = 90;
   private static final int PROGRESS_SECONDS = 5;
@@ -273,7 +278,7 @@ public final class Bench {
                 subject.workload().lookups(origins, seed + i),
                 lookups / laneCount);
         lookupLanes.add(lane);
-        poll(loop, lane::sendDue);
+        poll(loop, lookups < MANY_LOOKUPS ? POLL_NANOS : THRIFTY_POLL_NANOS, lane::sendDue);
       }
       var faults = cluster.map(local -> new Faults(local, plan, shared.clock, progress).start());
       CompletableFuture<Void> floods = startFloods(shared.clock);
@@ -320,14 +325,14 @@ public final class Bench {
    * Netty rounds a timer up to whole milliseconds, which would send lookups in bursts. This thread
    * naps by itself and never sleeps on its sockets, so it is punctual and no reply has to wake it.
    */
-  private void poll(EventLoop loop, Runnable task) {
+  private void poll(EventLoop loop, long everyNanos, Runnable task) {
     Runnable turn =
         new Runnable() {
           private long lastNanos = System.nanoTime();
 
           @Override
           public void run() {
-            LockSupport.parkNanos(lastNanos + POLL_NANOS - System.nanoTime());
+            LockSupport.parkNanos(lastNanos + everyNanos - System.nanoTime());
             lastNanos = System.nanoTime();
             task.run();
           }
