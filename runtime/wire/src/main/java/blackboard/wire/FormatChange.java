@@ -61,6 +61,9 @@ public enum FormatChange {
 
   /** Leaders count a bag's old tuples for a deploy, which would otherwise read them all. */
   COUNTED_AGES(8),
+
+  /** Without runs, an expiry asks the other partitions for triggers that could renew its rows. */
+  LAGS_OF_RENEWALS(8),
   ;
 
   private final int level;

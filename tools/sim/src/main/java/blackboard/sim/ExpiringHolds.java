@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.wire.FormatChange;
 import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.ONCE;
@@ -55,6 +56,8 @@ final class ExpiringHolds {
 
   enum Pace {
     FREE,
+    /** Renewals name their rows from any key. */
+    FREE_FROM_AFAR,
     RUNS,
     TIERS,
     TIERS_IN_ANY_ORDER
@@ -79,14 +82,15 @@ final class ExpiringHolds {
           .after(Duration.ofMillis(50))
           .fire((it, out) -> out.emit(archived, new Archived(it.key, it.id, it.wasRenewed)));
       var renewals = rules.bag(Renewal.class, keys, Renewal::key);
+      boolean isDirect = pace == Pace.FREE_FROM_AFAR;
       rules
           .rule("pass on", renewals)
-          .when(it -> it.key != it.hold.key)
+          .when(it -> !isDirect && it.key != it.hold.key)
           .fire((it, out) -> out.emit(renewals, new Renewal(it.hold.key, it.hold)));
-      var renew = rules.rule("renew", renewals).when(it -> it.key == it.hold.key);
+      var renew = rules.rule("renew", renewals).when(it -> isDirect || it.key == it.hold.key);
       (byPriority ? renew.priority(it -> it.hold.id % 3) : renew)
           .with(kept.slot(it -> besideInTier(it.key)))
-          .with(holds.rows())
+          .with(isDirect ? holds.rows(it -> it.hold.key) : holds.rows())
           .fire((it, _, rows, _) -> rows.put(it.hold));
       var hops = rules.bag(Hop.class, keys, Hop::key);
       rules
@@ -180,7 +184,11 @@ final class ExpiringHolds {
     if (dice.chance(0.2)) return session.removeRowOf(old);
     renewed.add(old.id);
     var hold = new Hold(old.key, old.id, renewedFor(latestMillis() + 1000), true);
-    long from = program.pace == Pace.FREE || dice.nextBoolean() ? old.key : 0;
+    boolean needsRowsKey =
+        program.pace == Pace.FREE
+            || (program.pace == Pace.FREE_FROM_AFAR
+                && !clients.operator().level().has(FormatChange.LAGS_OF_RENEWALS));
+    long from = needsRowsKey || dice.nextBoolean() ? old.key : 0;
     return session.save(List.of(dice.chance(0.4) ? hold : new Renewal(from, hold)));
   }
 

@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -235,11 +237,40 @@ class ExpiryOrderTest {
         .containsExactly(3L);
   }
 
-  /** A write has no order with such a trigger either. */
+  @ParameterizedTest
+  @EnumSource(Touches.class)
+  void withoutRunsItWaitsForATriggerAtAnotherKeyWhoseRuleNamesTheRow(Touches touching) {
+    touchDuringAnOutage(touching, EARLY);
+    assertOnlyTheThirdHasLapsed();
+  }
+
+  /** The trigger's partition answers, and its task waits behind a long line at its key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsForSuchATriggerInABacklog(boolean leaderDies) {
+    start(Pace.FREE, Touches.PLAIN);
+    write(renewed(2));
+    SimNode far = script.leader(script.partition((int) BESIDE));
+    Runnable heal = script.world.network().delay(far.process().address(), 400 * MILLIS);
+    var touches = new ArrayList<Touch>();
+    for (int i = 0; i < 3000; i++) touches.add(new Touch(EARLY, renewed(2)));
+    touches.add(new Touch(EARLY, renewed(1)));
+    script.await(script.space.write(touches));
+    assertThat(now()).isBefore(deadline);
+    if (leaderDies) script.leader(script.partition((int) EARLY)).kill();
+    script.runFor(5 * SECONDS);
+    heal.run();
+    assertOnlyTheThirdHasLapsed();
+  }
+
+  /** The rule that would renew the row has no trigger yet. */
   @Test
-  void knownIssueWithoutRunsItPassesATriggerAtAnotherKey() {
-    touchDuringAnOutage(Touches.PLAIN, EARLY);
-    script.finish();
+  void knownIssueWithoutRunsItPassesATriggerThatOnlyLeadsToARenewal() {
+    start(Pace.FREE, Touches.PLAIN);
+    script.await(script.clients.pause(script.spec, "pass on", true).thenCompose(script.clients.operator()::awaitRevision));
+    write(new Renewal(EARLY, renewed(1)));
+    assertThat(now()).isBefore(deadline);
+    script.runFor(5 * SECONDS);
     assertThat(script.readAll(Lapsed.class)).contains(new Lapsed(HERE, 1));
   }
 

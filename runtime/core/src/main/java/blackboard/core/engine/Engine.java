@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.util.function.Consumer;
 import blackboard.core.engine.execution.Emissions;
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.execution.Runner;
@@ -83,6 +84,7 @@ public final class Engine {
   private final UntriedTasks overflow;
   private final TaskTurns turns;
   private final List<ExpiredRows> expiries;
+  private final DistantRenewals renewals;
 
   private boolean mayStartTasks;
   private long timerMillis;
@@ -137,6 +139,7 @@ public final class Engine {
     turns =
         new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;
+    renewals = new DistantRenewals(context, post, schema, matcher::isRebuilding, this::forEachUntried);
     expiries =
         schema.rowExpiries().stream()
             .map(it ->
@@ -254,6 +257,17 @@ public final class Engine {
 
   public List<ExpiredRows> expiries() {
     return expiries;
+  }
+
+  public DistantRenewals renewals() {
+    return renewals;
+  }
+
+  /** It leaves out the tasks that wait for room, which an expiry may have to make. */
+  private void forEachUntried(Consumer<Task> visitor) {
+    agenda.forEachReady(visitor);
+    lanes.forEachNotHeldUp(visitor);
+    rounds.forEachTask(visitor);
   }
 
   /** False only if all of a rule's triggers at a key wait for an input or for their time. */
@@ -417,6 +431,8 @@ public final class Engine {
       case Letter.Pages pages -> reservations.widen(from, pages);
       case Letter.Forget() -> reservations.forget(from);
       case Letter.KeyUsed use -> audience.keyUsed(use);
+      case Letter.AskLag asked -> renewals.receive(from, asked);
+      case Letter.Lag answer -> renewals.receive(from, answer);
       case Letter.Deferred _, Letter.Written _ -> {}
     }
   }
@@ -460,6 +476,7 @@ public final class Engine {
     }
     if (matcher.isRebuilding()) {
       matcher.rebuildSome();
+      renewals.noteRebuilding();
       openAgenda(agenda.openStage());
       return true;
     }

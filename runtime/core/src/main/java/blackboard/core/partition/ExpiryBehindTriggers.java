@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Without runs, a due row waits as a write does for the older triggers at its key, since one may
  * renew it. It also waits for those that a write passes: of merged bags, and of rules that have a
- * priority. If its key is lent, it then joins that key's line.
+ * priority. If its key is lent, it then joins that key's line. If rules reach its table from other keys, it counts as due only by the time up to which their triggers have been tried.
  */
 final class ExpiryBehindTriggers implements ExpiryQueue {
   /** Triggers may wait for a lost partition. The walk then goes on, and leaves contested rows. */
@@ -42,6 +42,11 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
   /** The limits for the rows that get their keys between two turns of this queue. */
   private @Nullable Batch whileHolding;
 
+  private final boolean hasDistantRenewals;
+
+  /** The rows that wait for the other partitions' answers. */
+  private Edit.@Nullable Expire found;
+
   private int waitingRows;
   private long lastMoveMillis;
 
@@ -55,6 +60,7 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
     this.context = context;
     this.engine = engine;
     this.steps = steps;
+    hasDistantRenewals = engine.renewals().concern(expiry.table());
     // Or each of a key's rows would wait for the tuple that the last one has become.
     TupleType bag = expiry.move().map(RowExpiry.Move::bag).orElse(null);
     unordered =
@@ -67,7 +73,7 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
 
   @Override
   public boolean mayTakeMore() {
-    return inTurn.isEmpty() && (!isCrowded() || context.clockMillis >= patienceEndMillis());
+    return found == null && inTurn.isEmpty() && (!isCrowded() || context.clockMillis >= patienceEndMillis());
   }
 
   private boolean isCrowded() {
@@ -80,6 +86,15 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
 
   @Override
   public void add(Edit.Expire due) {
+    if (hasDistantRenewals) {
+      found = due;
+      engine.renewals().ask(due.epochMillis());
+    } else {
+      queueAtKeys(due);
+    }
+  }
+
+  private void queueAtKeys(Edit.Expire due) {
     Map<Spot, List<Position>> byKey =
         due.rows().stream()
             .collect(
@@ -124,6 +139,12 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
   @Override
   public void work(Batch batch) {
     whileHolding = null;
+    engine.renewals().repeatIfDue();
+    if (found != null && !engine.renewals().isAsking()) {
+      long epochMillis = Math.min(found.epochMillis(), engine.renewals().triedEpochMillis());
+      queueAtKeys(new Edit.Expire(found.type(), found.rows(), epochMillis));
+      found = null;
+    }
     while (!inTurn.isEmpty() && steps.mayGoOn()) {
       Edit.Expire due = inTurn.remove();
       steps.expire(due, batch, spot -> joinsLine(spot, due)).ifPresent(inTurn::addFirst);
@@ -157,6 +178,9 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
   @Override
   public long dueMillis() {
     if (!inTurn.isEmpty()) return steps.dueMillis();
+    if (found != null) {
+      return engine.renewals().isAsking() ? engine.renewals().repeatMillis() : context.clockMillis;
+    }
     return mayTakeMore() ? Long.MAX_VALUE : patienceEndMillis();
   }
 }

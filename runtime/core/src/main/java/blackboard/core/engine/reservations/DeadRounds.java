@@ -66,6 +66,7 @@ public final class DeadRounds {
           Letter.Written _ ->
           true;
       case Letter.KeyUsed _ -> true;
+      case Letter.AskLag _, Letter.Lag _ -> false;
       case Letter.Changes some -> lent.contains(some.round());
       case Letter.Release release when lent.contains(release.round()) -> true;
       case Letter.Release release -> {

@@ -1,5 +1,6 @@
 package blackboard.core.engine.reservations;
 
+import java.util.function.Consumer;
 import blackboard.core.engine.scheduling.Lanes;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.Post;
@@ -81,6 +82,11 @@ final class RoundGrouping {
   void add(Task task) {
     heads.add(task);
     count++;
+  }
+
+  void forEachTask(Consumer<Task> visitor) {
+    heads.forEach(visitor);
+    gathering.values().forEach(tasks -> tasks.forEach(visitor));
   }
 
   long count() {

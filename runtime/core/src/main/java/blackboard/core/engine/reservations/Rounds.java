@@ -190,6 +190,11 @@ public final class Rounds {
     return taskCount + convoys.count();
   }
 
+  public void forEachTask(Consumer<Task> visitor) {
+    byNumber.values().forEach(round -> round.tasks.forEach(visitor));
+    convoys.forEachTask(visitor);
+  }
+
   public long oldestMillis() {
     long oldest = Long.MAX_VALUE;
     for (Round round : byNumber.values()) {

@@ -192,7 +192,7 @@ public final class Agenda {
             .reduce(age, Math::min);
   }
 
-  void forEachReady(Consumer<Task> visitor) {
+  public void forEachReady(Consumer<Task> visitor) {
     plain.forEach(visitor);
     ranked.forEach(visitor);
     due.forEach(visitor);

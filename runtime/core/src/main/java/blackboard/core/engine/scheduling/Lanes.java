@@ -225,6 +225,12 @@ public final class Lanes {
     return lane != null && (lane.name.rule != ANY_RULE || lane.hasPaused);
   }
 
+  public void forEachNotHeldUp(Consumer<Task> visitor) {
+    for (Lane lane : lanes.values()) {
+      if (lane.name.rule == ANY_RULE) lane.tasks.forEach(visitor);
+    }
+  }
+
   /** For a task that has fired, or cannot. */
   public void leave(Task task) {
     Lane lane = task.lane();

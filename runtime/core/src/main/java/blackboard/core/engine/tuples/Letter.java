@@ -91,6 +91,14 @@ public sealed interface Letter {
   /** The first use of an idempotency key, which its home has missed. */
   record KeyUsed(Key session, long sequence, byte[] value) implements Letter {}
 
+  /** Asks for a {@link Lag}. */
+  @Since(8)
+  record AskLag(long question) implements Letter {}
+
+  /** For how long a trigger may have waited that could renew an expiring row at another key. */
+  @Since(8)
+  record Lag(long question, long millis) implements Letter {}
+
   /** The first row of a span, and as many of about so many bytes as the grant has room for. */
   record Page(Span span, int bytes) {
     private static final int WHOLE_KEY = -1;
