@@ -51,6 +51,7 @@ final class Filling implements BackupSource {
   private final ClientContext client;
   private final HeldSpace held;
   private final Restore.Wishes wishes;
+  private final OptionalInt earlierSpace;
   private final Consumer<Point> progress;
   private final List<PartitionCopy> copies = new ArrayList<>();
 
@@ -69,11 +70,13 @@ final class Filling implements BackupSource {
       HeldSpace held,
       Reached first,
       Restore.Wishes wishes,
+      OptionalInt earlierSpace,
       Consumer<Point> progress) {
     this.client = client;
     this.held = held;
     this.first = first;
     this.wishes = wishes;
+    this.earlierSpace = earlierSpace;
     this.progress = progress;
     held.partitions().forEach(HeldPartition::noteNothingSent);
     if (held.reached().isPresent()) send();
@@ -82,6 +85,11 @@ final class Filling implements BackupSource {
   /** The hidden space's id, once it is ready for parts. */
   OptionalInt space() {
     return spaceId;
+  }
+
+  @Override
+  public OptionalInt replaces() {
+    return earlierSpace;
   }
 
   /** A trace must begin with the tuples that its space began with, so the copy has none. */

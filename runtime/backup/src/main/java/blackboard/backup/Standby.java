@@ -5,7 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.backup.Download.Reached;
 import blackboard.client.Restore;
 import blackboard.client.context.ClientContext;
+import blackboard.client.context.KeepAlive;
 import blackboard.client.transport.Futures;
+import blackboard.wire.FormatChange;
+import blackboard.wire.control.ControlRequest;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -30,6 +34,9 @@ public final class Standby {
   private final NodesClock clock;
   private final CompletableFuture<Point> promoted = new CompletableFuture<>();
   private boolean hasStarted;
+
+  /** The hidden space that holds the name between two fillings. */
+  private OptionalInt earlierSpace = OptionalInt.empty();
 
   private Standby(ClientContext client, Restore.Wishes wishes, HeldSpace held, Progress progress) {
     this.client = client;
@@ -67,8 +74,20 @@ public final class Standby {
   }
 
   private void fill(Reached first) {
-    var filling = new Filling(client, held, first, wishes, this::sent);
-    goOnAfter(Restore.from(client, filling, wishes).thenApply(_ -> true), filling);
+    var filling = new Filling(client, held, first, wishes, earlierSpace, this::sent);
+    CompletableFuture<?> restored =
+        KeepAlive.during(
+            client,
+            RETRY_MILLIS,
+            () -> filling.space().isPresent() ? completedFuture(true) : holdName(),
+            () -> Restore.from(client, filling, wishes));
+    goOnAfter(restored.thenApply(_ -> true), filling);
+  }
+
+  private CompletableFuture<?> holdName() {
+    return earlierSpace.isEmpty()
+        ? completedFuture(true)
+        : client.control(new ControlRequest.Attend(earlierSpace.getAsInt()));
   }
 
   private void goOnAfter(CompletableFuture<Boolean> isPromoted, Filling filling) {
@@ -90,6 +109,9 @@ public final class Standby {
     if (!hasStarted || !filling.outlasts(failure)) {
       promoted.completeExceptionally(Futures.cause(failure));
       return;
+    }
+    if (filling.space().isPresent() && client.level().has(FormatChange.REFILLS_KEEP_THE_NAME)) {
+      earlierSpace = filling.space();
     }
     held.say("the standby is filled anew, after this: " + Futures.cause(failure).getMessage());
     client.network.schedule(RETRY_MILLIS, () -> goOnAfter(hasFinished(filling), filling));

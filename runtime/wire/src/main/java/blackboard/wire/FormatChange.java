@@ -64,6 +64,9 @@ public enum FormatChange {
 
   /** Without runs, an expiry asks the other partitions for triggers that could renew its rows. */
   LAGS_OF_RENEWALS(8),
+
+  /** A standby that is filled anew names its earlier space, and so never lets go of its name. */
+  REFILLS_KEEP_THE_NAME(8),
   ;
 
   private final int level;

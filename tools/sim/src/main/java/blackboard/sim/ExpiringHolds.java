@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import blackboard.wire.FormatChange;
 import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.ONCE;
@@ -13,6 +12,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.transport.Futures;
+import blackboard.wire.FormatChange;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +11,14 @@ import blackboard.client.Match;
 import blackboard.program.Schema;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row expires only after all that was confirmed before its deadline has taken effect. */
 class ExpiryOrderTest {
@@ -267,7 +267,11 @@ class ExpiryOrderTest {
   @Test
   void knownIssueWithoutRunsItPassesATriggerThatOnlyLeadsToARenewal() {
     start(Pace.FREE, Touches.PLAIN);
-    script.await(script.clients.pause(script.spec, "pass on", true).thenCompose(script.clients.operator()::awaitRevision));
+    script.await(
+        script
+            .clients
+            .pause(script.spec, "pass on", true)
+            .thenCompose(script.clients.operator()::awaitRevision));
     write(new Renewal(EARLY, renewed(1)));
     assertThat(now()).isBefore(deadline);
     script.runFor(5 * SECONDS);

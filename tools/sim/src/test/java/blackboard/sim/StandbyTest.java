@@ -265,6 +265,24 @@ class StandbyTest extends FollowedLedger {
   }
 
   @Test
+  void norDoesAWaitingRestore() throws IOException {
+    start(false);
+    follow(USUAL);
+    var standby = standBy(target);
+    var wishes =
+        new Restore.Wishes(Optional.of("standby"), OptionalInt.empty(), OptionalInt.empty());
+    for (int round = 0; round < 6; round++) {
+      transferFor(2 * SECONDS);
+      try (Replay replay = replay(Optional.empty())) {
+        var rival = Restore.from(client, replay, wishes);
+        var _ = script.deploy(new Ledger(false, round % 2 != 0));
+        assertThat(failureOf(rival)).hasMessageContaining("a standby");
+      }
+      assertThat(standby).isNotDone();
+    }
+  }
+
+  @Test
   void neitherADeployNorARestoreTakesItsName() throws IOException {
     start(false);
     follow(USUAL);

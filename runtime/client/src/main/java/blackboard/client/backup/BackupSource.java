@@ -30,6 +30,11 @@ public interface BackupSource {
     return head.isProtected();
   }
 
+  /** A hidden space of the caller's own that holds the name. Only level 8 can say so. */
+  default OptionalInt replaces() {
+    return OptionalInt.empty();
+  }
+
   /** Hears of each part's way to the space, before it is asked for the next. */
   default void sending(CompletableFuture<?> part) {}
 

@@ -23,12 +23,6 @@ public final class FormerTokens {
    *     otherwise read the hidden space, or promote it.
    */
   public record Fate(boolean allHold, boolean shutsOut) {
-    public ControlRequest.Change start(ControlRequest.CreateSpace space) {
-      return shutsOut
-          ? new ControlRequest.StartRestoreShuttingOut(space)
-          : new ControlRequest.StartRestore(space);
-    }
-
     /** The request that ends the restore. */
     public ControlRequest.Change finish(long token, int space) {
       return allHold

@@ -123,7 +123,7 @@ public final class Needs {
       case ControlRequest.Dated it -> of(it.change());
       case ControlRequest.CreateSpace it -> new ByName(Need.ADMIN, it.name());
       case ControlRequest.StartRestore it -> of(it.space());
-      case ControlRequest.StartRestoreShuttingOut it -> of(it.space());
+      case ControlRequest.StartRestoreWith it -> of(it.space());
       case ControlRequest.FinishRestore it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.FinishRenamedRestore it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.UpgradeSpace it -> new ById(Need.ADMIN, it.space());

@@ -95,8 +95,7 @@ final class Audit {
     return switch (change) {
       case ControlRequest.CreateSpace it -> "creates the space " + it.name();
       case ControlRequest.StartRestore it -> "starts to restore the space " + it.space().name();
-      case ControlRequest.StartRestoreShuttingOut it ->
-          "starts to restore the space " + it.space().name();
+      case ControlRequest.StartRestoreWith it -> "starts to restore the space " + it.space().name();
       case ControlRequest.FinishRestore it -> "finishes restoring " + space(it.space(), map);
       case ControlRequest.FinishRenamedRestore it -> "finishes restoring " + space(it.space(), map);
       case ControlRequest.UpgradeSpace it -> upgrade(it, before);

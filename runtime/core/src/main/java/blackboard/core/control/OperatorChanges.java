@@ -58,9 +58,16 @@ public final class OperatorChanges {
       }
       case ControlRequest.StartRestore(var create) ->
           startRestore(create, draft, loads, unattended);
-      case ControlRequest.StartRestoreShuttingOut(var create) -> {
+      case ControlRequest.StartRestoreWith(var create, boolean shutsOut, int ownSpace) -> {
+        if (draft
+            .map()
+            .restoring(create.name())
+            .filter(it -> it.spec().id() == ownSpace)
+            .isPresent()) {
+          unattended.abandoned(ownSpace);
+        }
         Outcome started = startRestore(create, draft, loads, unattended);
-        TokenChanges.shutOutAllBut(caller, create.name(), draft);
+        if (shutsOut) TokenChanges.shutOutAllBut(caller, create.name(), draft);
         yield started;
       }
       case ControlRequest.FinishRestore finish ->

@@ -29,6 +29,11 @@ final class Unattended {
     silentMillis.remove(space);
   }
 
+  /** Its own client has begun another in its place. */
+  void abandoned(int space) {
+    silentMillis.merge(space, GIVES_WAY_TO_RESTORE_MILLIS + 1, Math::max);
+  }
+
   boolean givesWay(int space, boolean toRestore) {
     return silentMillis.getOrDefault(space, 0L)
         > (toRestore ? GIVES_WAY_TO_RESTORE_MILLIS : GIVES_WAY_TO_DEPLOY_MILLIS);

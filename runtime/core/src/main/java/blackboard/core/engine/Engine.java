@@ -1,6 +1,5 @@
 package blackboard.core.engine;
 
-import java.util.function.Consumer;
 import blackboard.core.engine.execution.Emissions;
 import blackboard.core.engine.execution.RuleCounters;
 import blackboard.core.engine.execution.Runner;
@@ -48,6 +47,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -139,7 +139,8 @@ public final class Engine {
     turns =
         new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;
-    renewals = new DistantRenewals(context, post, schema, matcher::isRebuilding, this::forEachUntried);
+    renewals =
+        new DistantRenewals(context, post, schema, matcher::isRebuilding, this::forEachUntried);
     expiries =
         schema.rowExpiries().stream()
             .map(it ->

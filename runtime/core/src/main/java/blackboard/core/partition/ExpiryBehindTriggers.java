@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Without runs, a due row waits as a write does for the older triggers at its key, since one may
  * renew it. It also waits for those that a write passes: of merged bags, and of rules that have a
- * priority. If its key is lent, it then joins that key's line. If rules reach its table from other keys, it counts as due only by the time up to which their triggers have been tried.
+ * priority. If its key is lent, it then joins that key's line. If rules reach its table from other
+ * keys, it counts as due only by the time up to which their triggers have been tried.
  */
 final class ExpiryBehindTriggers implements ExpiryQueue {
   /** Triggers may wait for a lost partition. The walk then goes on, and leaves contested rows. */
@@ -73,7 +74,9 @@ final class ExpiryBehindTriggers implements ExpiryQueue {
 
   @Override
   public boolean mayTakeMore() {
-    return found == null && inTurn.isEmpty() && (!isCrowded() || context.clockMillis >= patienceEndMillis());
+    return found == null
+        && inTurn.isEmpty()
+        && (!isCrowded() || context.clockMillis >= patienceEndMillis());
   }
 
   private boolean isCrowded() {

@@ -1,6 +1,5 @@
 package blackboard.core.engine.reservations;
 
-import java.util.function.Consumer;
 import blackboard.core.engine.scheduling.Lanes;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.Post;
@@ -16,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Decides which tasks share a round. A task takes along the followers in its lane that need no
