@@ -47,6 +47,10 @@ final class Script {
 
   /** Each seed gives other speeds of links and disks, and another history. */
   Script(long seed, int nodes, int partitions, Program program, Tuning tuning) {
+    this(seed, nodes, partitions, program, tuning, FormatLevel.NEWEST);
+  }
+
+  Script(long seed, int nodes, int partitions, Program program, Tuning tuning, FormatLevel level) {
     this(
         seed,
         nodes,
@@ -56,7 +60,7 @@ final class Script {
         (_, it) -> it,
         1L << 30,
         tuning,
-        FormatLevel.NEWEST);
+        level);
   }
 
   Script(int nodes, int partitions, Program program, FormatLevel firstLevel) {
