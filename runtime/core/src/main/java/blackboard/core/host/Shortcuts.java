@@ -18,9 +18,6 @@ import java.util.function.IntPredicate;
  * and each does so only a few times a second. See journal/shortcuts-past-relays.md.
  */
 final class Shortcuts {
-  /** A door has a link to each of 256 partitions, besides its row and column. */
-  private static final int MOST_LINKS = 320;
-
   /**
    * A node that has lately posted to more only accepts invitations. Where all talk to all, the
    * relays' shared frames are worth more than the hop.
@@ -121,7 +118,7 @@ final class Shortcuts {
   private boolean mayOpen() {
     return openingsLeft > 0
         && owner.level().has(FormatChange.SHORTCUTS)
-        && links.linked().size() < MOST_LINKS
+        && links.hasRoomForAnother()
         && !links.beatsSlowly()
         && !links.isSwamped();
   }
