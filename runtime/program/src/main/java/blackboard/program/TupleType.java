@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -61,6 +62,10 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final boolean holdsEnum;
   private final List<Boolean> fieldsWithRecords;
   private final List<IndexDef> indexes = new ArrayList<>();
+
+  /** By field. The JVM would otherwise make and compile a class for each long search's getter. */
+  private final Map<Integer, FieldReader> readers = new ConcurrentHashMap<>();
+
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean ignoresWaiting;
@@ -319,19 +324,28 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
       if (equal.field() < 0 || equal.field() >= fields.size()) {
         throw new IllegalArgumentException(name + " has no field number " + equal.field());
       }
-      RecordComponent field = fields.get(equal.field());
-      Function<Object, Object> getter = getter(field);
-      var fieldCodec = Codec.ofType(field.getGenericType());
+      FieldReader field = readers.computeIfAbsent(equal.field(), this::readerOf);
+      Function<Object, Object> getter = field.getter();
+      Codec<Object> fieldCodec = field.codec();
       Object wanted = templateCodec(equal.field()).decode(equal.value());
       byte[] wantedBytes = fieldCodec.encodeToCompare(wanted);
       // Records compare their arrays by identity, so such values are compared as bytes.
       all =
           all.and(
-              Shapes.isImmutable(field.getGenericType())
+              field.isImmutable()
                   ? t -> wanted.equals(getter.apply(t))
                   : t -> Arrays.equals(wantedBytes, fieldCodec.encodeToCompare(getter.apply(t))));
     }
     return all;
+  }
+
+  private record FieldReader(
+      Function<Object, Object> getter, Codec<Object> codec, boolean isImmutable) {}
+
+  private FieldReader readerOf(int index) {
+    Type declared = fields.get(index).getGenericType();
+    return new FieldReader(
+        getter(fields.get(index)), Codec.ofType(declared), Shapes.isImmutable(declared));
   }
 
   /** Through the accessor, as a key function and JSON read the field. */
