@@ -41,7 +41,13 @@ public final class Watchdog {
   private static final Thread THREAD =
       Thread.ofPlatform().name("task-watchdog").daemon().unstarted(Watchdog::run);
 
-  private static final AtomicInteger BUDGETS = new AtomicInteger();
+  /**
+   * Threads that have ended must be swept away soon. They are held only weakly, but ZGC's young
+   * collections keep all that a weak reference leads to.
+   */
+  private static final int THREADS_SWEPT_PER_BUDGET = 16;
+
+  private static final AtomicInteger BUDGETS_UNTIL_SWEEP = new AtomicInteger();
 
   private static final int BYTES_PER_GLANCE = 64 << 10;
   private static final int INTS_PER_CACHE_LINE = 16;
@@ -71,12 +77,17 @@ public final class Watchdog {
   private Watchdog() {}
 
   static Budget newBudget() {
-    if (BUDGETS.incrementAndGet() % 256 == 0) {
+    if (BUDGETS_UNTIL_SWEEP.decrementAndGet() <= 0) {
       THREADS.removeIf(watched -> !watched.thread().isAlive());
+      BUDGETS_UNTIL_SWEEP.set(THREADS.size() / THREADS_SWEPT_PER_BUDGET);
     }
     var watched = new Watched();
     THREADS.add(watched);
     return watched.budget;
+  }
+
+  static int threadCount() {
+    return THREADS.size();
   }
 
   public static void watch(ProgramLoader program) {

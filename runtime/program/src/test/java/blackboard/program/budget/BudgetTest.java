@@ -44,6 +44,18 @@ class BudgetTest {
     assertThat(input.refersTo(null)).isTrue();
   }
 
+  @Test
+  void threadsThatHaveEndedAreSoonForgotten() throws InterruptedException {
+    int fewest = Integer.MAX_VALUE;
+    int most = 0;
+    for (int i = 0; i < 600; i++) {
+      usedOnAVirtualThread(i);
+      fewest = Math.min(fewest, Watchdog.threadCount());
+      most = i < 300 ? 0 : Math.max(most, Watchdog.threadCount());
+    }
+    assertThat(most).isLessThan(2 * fewest + 32);
+  }
+
   private static WeakReference<?> usedOnAVirtualThread(Object input) throws InterruptedException {
     Thread.startVirtualThread(() -> assertThat(Budget.current()).isNotSameAs(input)).join();
     return new WeakReference<>(input);
