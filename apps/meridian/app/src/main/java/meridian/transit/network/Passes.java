@@ -33,6 +33,9 @@ final class Passes {
   /** For each reported call, the places that its ids allow. */
   private final int[][] allowed;
 
+  /** By place, once a call has been sought by its stop. */
+  private int[] stations = {};
+
   /** Throws {@link BadInputException} if the trip does not make one of the calls. */
   Passes(Stops stops, Part part, Entry.Pattern pattern, TripReport report) {
     this.stops = stops;
@@ -159,9 +162,13 @@ final class Passes {
   }
 
   private int[] placesAt(int station) {
+    if (stations.length == 0) {
+      stations = new int[pattern.stops().length];
+      Arrays.setAll(stations, this::stationAt);
+    }
     int[] places = {};
-    for (int place = 0; place < pattern.stops().length; place++) {
-      if (stationAt(place) == station) {
+    for (int place = 0; place < stations.length; place++) {
+      if (stations[place] == station) {
         places = Arrays.copyOf(places, places.length + 1);
         places[places.length - 1] = place;
       }
