@@ -179,7 +179,8 @@ record SideWrite(
    * @param run the first attempt's, so that a repeat does not land on top of later rows
    */
   private static Stream<Taken> betweenMaps(MirrorView view, long run, List<Told> found) {
-    if (view.get(SideReview.Round.class, SideRoad.KEY) == null) return Stream.empty();
+    SideReview.Round round = view.get(SideReview.Round.class, SideRoad.KEY);
+    if (round == null || run < round.since()) return Stream.empty();
     var inSomeMap = new BitSet();
     found.forEach(told -> told.taken().forEach(it -> inSomeMap.set(it.row())));
     return found.getFirst().missed().stream()

@@ -168,6 +168,22 @@ class RoadsByPlaceTest {
     check("after the next command");
   }
 
+  /** The rules of 0.7.0 did not note when a road was written. */
+  @Test
+  void aRepeatFromBeforeARoundDoesNotReachARoadBetweenMaps() {
+    var bare = new Ladder(0, Collections.nCopies(Ladder.RUNGS, Users.NOBODY));
+    String open = Ladder.ends(8) + ",open";
+    JsonNode first = rig.ok("POST /v1/traffic", open, "Idempotency-Key", "k");
+    var trucks = new Ladder(0, Collections.nCopies(Ladder.RUNGS, Users.TRUCKS));
+    load(trucks, "--replace", "--profile=truck");
+    rig.ok("POST /v1/traffic", Ladder.ends(8) + ",closed");
+    finalizeUpgrade();
+    beginRound(false);
+    rig.load(ProfileFile.named("truck"), bare.text().write(folder), _ -> {});
+
+    assertThat(rig.ok("POST /v1/traffic", open, "Idempotency-Key", "k")).isEqualTo(first);
+  }
+
   /** Expected to fail: the repeat should get the first reply. */
   @Test
   void knownIssueTheRepeatOfARowBetweenTwoMapsIsRejectedThoughItApplied() {
@@ -213,7 +229,7 @@ class RoadsByPlaceTest {
   void aLateReviewSparesWhatWasConfirmedSince() {
     finalizeUpgrade();
     Space car = rig.space();
-    var round = new SideReview.Round(7, List.of(), false);
+    var round = new SideReview.Round(7, 0, List.of(), false);
     car.write(round);
     List<SidePlace> seen =
         car.readAll(Match.of(SideRoad.class)).stream()
@@ -221,7 +237,8 @@ class RoadsByPlaceTest {
             .toList();
     rig.ok("POST /v1/traffic", Ladder.ends(2) + ",closed");
 
-    car.write(new SideReview(0, new SideReview.Round(6, List.of(), false), List.of(), seen, false));
+    car.write(
+        new SideReview(0, new SideReview.Round(6, 0, List.of(), false), List.of(), seen, false));
     check("after a rival's review");
     car.write(new SideReview(0, round, List.of(), seen, true));
     model.row(3, "reset", false);

@@ -18,11 +18,12 @@ public record SideReview(
    * that went. Meanwhile a road that one map has lost keeps its traffic for the maps to come.
    *
    * @param loader tells rival commands apart
+   * @param since a run that had finished when it began
    * @param due the maps that it is to replace
    * @param resumes whether it took over from a command that had switched only some of its maps
    */
-  public record Round(long loader, List<Due> due, boolean resumes) {
-    public static final Round NONE = new Round(0, List.of(), false);
+  public record Round(long loader, long since, List<Due> due, boolean resumes) {
+    public static final Round NONE = new Round(0, 0, List.of(), false);
   }
 
   /**

@@ -84,7 +84,10 @@ public final class SideReviewer {
     inherited = left.stream().filter(isOwn.negate()).toList();
     own =
         new Round(
-            loader, served.stream().filter(isOwn.or(left::contains)).toList(), !left.isEmpty());
+            loader,
+            car.freshVersion().version(),
+            served.stream().filter(isOwn.or(left::contains)).toList(),
+            !left.isEmpty());
     if (PlacedRoad.areKeptIn(car)) {
       car.write(own);
     }
