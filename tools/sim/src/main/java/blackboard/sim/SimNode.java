@@ -314,7 +314,7 @@ final class SimNode {
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
                 () -> 0,
-                _ -> new Processor(100 * processorStretch, stolenPercent, busyPercent),
+                _ -> new Processor(100 * processorStretch, stolenPercent, busyPercent, false),
                 new Events(),
                 blackboard.wire.Timeline.NONE));
     world.network().listen(self, node);

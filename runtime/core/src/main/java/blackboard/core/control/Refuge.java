@@ -89,6 +89,8 @@ final class Refuge {
             .filter(to -> movable.test(group, from, to))
             .min(
                 Comparator.comparing((Share to) -> !exiles.isHome(group, to.id()))
+                    // A node that holds none of the space has yet to compile all that it would do.
+                    .thenComparing(to -> to.countIn(group.space()) == 0)
                     .thenComparingInt(to -> to.partitions.size())
                     .thenComparingInt(to -> loads.stolenPercent(to.id())));
     refuge.ifPresent(to -> {

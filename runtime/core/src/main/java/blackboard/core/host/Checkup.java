@@ -74,9 +74,13 @@ final class Checkup {
     return limp.isForTheft();
   }
 
-  /** The groups of a node that cannot save the map would never hear of a move or a revision. */
   boolean isFitToLead() {
-    return ailment().isEmpty() && !storage.hasNoRoomForBlob();
+    return ailment().isEmpty() && canSaveMap();
+  }
+
+  /** The groups of a node that cannot would never hear of a move or a revision. */
+  boolean canSaveMap() {
+    return !storage.hasNoRoomForBlob();
   }
 
   /** A replica has opened. The result is to be run once its machine has loaded. */
@@ -133,14 +137,13 @@ final class Checkup {
   }
 
   /**
-   * In a large cluster some machine is always losing time, and each lead that moves holds a whole
-   * run up for longer than a light one's loss would (journal/a-thousand-nodes-at-full-load.md).
+   * An idle virtual machine loses a little at each waking. And in a large cluster some machine is
+   * always losing time (journal/a-thousand-nodes-at-full-load.md).
    */
-  private boolean bears(int stolenPercent) {
-    return owner.isLargeCluster()
-        && ailment().isEmpty()
-        && stolenPercent < BEARABLE_STOLEN_PERCENT
-        && workOfLeads.get().sum() < LIGHT_WORK;
+  private boolean bears(Processor processor) {
+    boolean isLight =
+        owner.isLargeCluster() && ailment().isEmpty() && workOfLeads.get().sum() < LIGHT_WORK;
+    return (processor.isIdle() || isLight) && processor.stolenPercent() < BEARABLE_STOLEN_PERCENT;
   }
 
   private void examine() {
@@ -157,7 +160,7 @@ final class Checkup {
     int stolen = processor.stolenPercent();
     boolean busy = 100 * processor.busyPercent() >= BUSY_PERCENT * (100 - stolen);
     Optional<String> before = ailment();
-    int felt = bears(stolen) ? 0 : stolen;
+    int felt = bears(processor) ? 0 : stolen;
     var comparison =
         new Comparison(
             new Vitals(roundTrip, sync, stretch, false, false, felt, 0, 0), busy, partners);

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Chooses the successors of a node that is slow, or about to stop. */
+/** Chooses the successors of a node that is slow, robbed or about to stop. */
 final class Leads {
   /** A follower that is nearer than this to the leader's figures would be no relief. */
   private static final double LEAST_GAIN = 0.5;
@@ -21,14 +21,12 @@ final class Leads {
   private static final int FAR_LESS_FACTOR = 2;
 
   /** For so long a follower's beats may not count a lead that it was handed. */
-  private static final long UNTOLD_NANOS = 3L * CHECKUP_MILLIS * 1_000_000;
+  private static final long UNTOLD_NANOS = 4L * CHECKUP_MILLIS * 1_000_000;
 
   /**
-   * A new coordinator must hear from every partition before any run goes on. With so many children
+   * A new coordinator must hear from every partition before any run goes on. Among many
    * that costs a run ten times what a bearable loss does (journal/leads-that-pile-up.md).
    */
-  private static final int MANY_CHILDREN = 100;
-
   private static final int COORDINATORS_BEARABLE_PERCENT = 40;
 
   /** No run waits for the control group, and a new leader forgets what the nodes have reported. */
@@ -37,14 +35,37 @@ final class Leads {
   private static final int ROBBED_PERCENT = 20;
   private static final double LEAST_SPEEDUP_AMONG_ROBBED = 1.5;
 
+  static final int MANY_PARTITIONS = 48;
+  private static final double LEAST_SPEEDUP = 1.3;
+
+  /** Without a difference in theft, where leads lie is for the planner to say. */
+  private static final int LEAST_THEFT_POINTS = 10;
+
+  /** A lead that has left for theft comes back sooner only if that pays. */
+  private static final long REST_NANOS = 600_000_000_000L;
+
+  private enum Move {
+    NONE,
+    AT_LULL,
+    AT_ONCE
+  }
+
+  private interface Judge {
+    Move of(Replica replica, Prospect staying, int follower);
+  }
+
   private record Handed(int node, long nanos) {}
 
   /** A node as it would be with so many busy leads. */
-  record Prospect(Vitals vitals, double lastingStolenPercent, long busyLeads) {
+  record Prospect(Vitals vitals, double stolenPercent, long busyLeads) {
     /** How many times as long a run takes it as a sound node that leads nothing. */
     double burden() {
       double crowding = vitals.cores() == 0 ? 1 : 1 + (double) busyLeads / vitals.cores();
-      return crowding * 100 / Math.max(1, 100 - lastingStolenPercent);
+      return crowding * theftFactor();
+    }
+
+    double theftFactor() {
+      return 100 / Math.max(1, 100 - stolenPercent);
     }
   }
 
@@ -52,6 +73,7 @@ final class Leads {
   private final Owner owner;
   private final Loop loop;
   private final ArrayDeque<Handed> untold = new ArrayDeque<>();
+  private final Map<Group, Long> restsUntilNanos = new HashMap<>();
   final Thefts thefts;
   private boolean limpsForTheft;
 
@@ -66,69 +88,148 @@ final class Leads {
   void noteCheckup(boolean isForTheft) {
     limpsForTheft = isForTheft;
     thefts.noteCheckup();
+    restsUntilNanos.values().removeIf(end -> loop.nanos() - end >= 0);
   }
 
-  /**
-   * Shares the leads out among the followers, the busiest first, so that none gets all.
-   *
-   * @param toAnyone whether a follower that is busy, slow or newly started will do as a last resort
-   */
-  void shed(List<Replica> replicas, boolean toAnyone) {
+  /** Hands over what others would lead better. */
+  void review(List<Replica> replicas, boolean isFit) {
+    if (!isFit || thefts.own().lately() >= LEAST_THEFT_POINTS) {
+      shed(replicas, (replica, staying, node) -> judge(replica, staying, node, isFit));
+    }
+  }
+
+  /** A follower that is busy, slow or newly started will do as a last resort. */
+  void shedToAnyone(List<Replica> replicas) {
+    shed(replicas, (_, _, _) -> Move.AT_ONCE);
+  }
+
+  /** Whether this node should ask for a lead that the map gives it. */
+  boolean wouldTake(Group group, int leader) {
+    Vitals own = links.ownVitals();
+    if (!isAmongMany(group) || (own.limps() && !limpsForTheft)) {
+      return !own.limps();
+    }
+    var taking = new Prospect(own, thefts.own().atMost(), own.busyLeads() + 1L);
+    Vitals theirs = links.vitalsOf(leader);
+    var keeping = new Prospect(theirs, thefts.of(leader).lately(), theirs.busyLeads());
+    if (taking.stolenPercent < keeping.stolenPercent + LEAST_THEFT_POINTS
+        && !restsUntilNanos.containsKey(group)) {
+      return true;
+    }
+    return !isCoordinator(group) && taking.burden() * LEAST_SPEEDUP < keeping.burden();
+  }
+
+  /** Shares the leads out among the followers, the busiest first, so that none gets all. */
+  private void shed(List<Replica> replicas, Judge judge) {
     untold.removeIf(it -> loop.nanos() - it.nanos > UNTOLD_NANOS);
     List<Replica> led =
         replicas.stream()
             .filter(it -> it.leads() && !it.raft.isHandingOver())
             .sorted(Comparator.comparingInt(it -> -workOf(it)))
             .toList();
-    long busyLeads = led.stream().filter(it -> workOf(it) > 0).count();
-    Vitals own = links.ownVitals();
+    long busyLeads = led.stream().filter(it -> workOf(it) > 0 && !it.handover.isPlanned()).count();
     Map<Integer, Integer> handed = new HashMap<>();
     for (Replica replica : led) {
       boolean isBusy = workOf(replica) > 0;
-      boolean bearsTheft = thefts.own().lately() < bearablePercent(replica);
-      var staying = new Prospect(own, thefts.own().lately(), busyLeads);
-      List<Integer> takers =
+      var staying = new Prospect(links.ownVitals(), thefts.own().lately(), busyLeads);
+      List<Integer> followers =
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
-              .filter(node -> toAnyone || wouldDoBetter(links.vitalsOf(node), own))
-              .filter(node ->
-                  toAnyone
-                      || !(bearsTheft || isRobbedToo(node))
-                      || !isOnlyRobbed(own, links.vitalsOf(node), limpsForTheft))
-              .filter(
-                  node -> toAnyone || !isBusy || pays(staying, withOneMore(node), limpsForTheft))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())
-                      .thenComparingDouble(node -> isBusy ? withOneMore(node).burden() : 0)
+                      .thenComparingDouble(node -> rank(replica, node))
                       .thenComparing(node -> handed.getOrDefault(node, 0)))
               .toList();
-      for (int node : takers) {
-        if (replica.raft.transferLead(node)) {
+      for (int node : followers) {
+        if (begin(replica, node, judge.of(replica, staying, node))) {
           handed.merge(node, 1, Integer::sum);
           if (isBusy) {
             busyLeads--;
             untold.add(new Handed(node, loop.nanos()));
           }
+          replica.flushSoon();
           break;
         }
       }
-      replica.flushSoon();
     }
+  }
+
+  private double rank(Replica replica, int follower) {
+    if (workOf(replica) > 0) {
+      return withOneMore(follower, thefts.of(follower).lately()).burden();
+    }
+    return isAmongMany(replica.group) ? (int) thefts.of(follower).atMost() / LEAST_THEFT_POINTS : 0;
+  }
+
+  private boolean begin(Replica replica, int node, Move move) {
+    if (move == Move.AT_LULL && replica.handover.plan(node)) {
+      restsUntilNanos.put(replica.group, loop.nanos() + REST_NANOS);
+      return true;
+    }
+    return move == Move.AT_ONCE && replica.raft.transferLead(node);
+  }
+
+  private Move judge(Replica replica, Prospect staying, int node, boolean isFit) {
+    Vitals theirs = links.vitalsOf(node);
+    if (!isFit && !isOnlyRobbed(staying.vitals, theirs, limpsForTheft)) {
+      return wouldDoBetter(theirs, staying.vitals) ? Move.AT_ONCE : Move.NONE;
+    }
+    if (staying.stolenPercent < bearablePercent(replica.group)) {
+      return Move.NONE;
+    }
+    if (isAmongMany(replica.group)) {
+      return isWorthAHandover(replica, staying, node) ? Move.AT_LULL : Move.NONE;
+    }
+    boolean goes =
+        !isFit
+            && wouldDoBetter(theirs, staying.vitals)
+            && !isRobbedToo(node)
+            && (workOf(replica) == 0
+                || pays(staying, withOneMore(node, thefts.of(node).lately()), limpsForTheft));
+    return goes ? Move.AT_ONCE : Move.NONE;
+  }
+
+  /**
+   * Among many leaders some are always robbed, and each handover may hold up a run. So there a lead
+   * moves for what it would gain, whatever the verdicts (journal/leads-by-expected-time.md).
+   */
+  private boolean isAmongMany(Group group) {
+    return owner.isLargeCluster() || owner.partitionCount(group.space()) >= MANY_PARTITIONS;
+  }
+
+  private boolean isWorthAHandover(Replica replica, Prospect staying, int node) {
+    Vitals theirs = links.vitalsOf(node);
+    Prospect going = withOneMore(node, thefts.of(node).atMost());
+    double speedup =
+        workOf(replica) > 0
+            ? staying.burden() / going.burden()
+            : staying.theftFactor() / going.theftFactor();
+    boolean isFit =
+        theirs.takesLeads()
+            || (theirs.limps() && Gauge.worstLag(theirs, staying.vitals) < LEAST_GAIN);
+    return isFit
+        && speedup >= LEAST_SPEEDUP
+        && staying.stolenPercent - going.stolenPercent >= LEAST_THEFT_POINTS
+        && !isRobbedToo(node)
+        && !replica.handover.isNewcomer(node);
   }
 
   /** One that has only just come must be weighed too, or a relapse would send all away. */
   private int workOf(Replica replica) {
-    return owner.work(replica.group).orElse(limpsForTheft ? 1 : 0);
+    boolean isWeighed = limpsForTheft || isAmongMany(replica.group);
+    return owner.work(replica.group).orElse(isWeighed ? 1 : 0);
   }
 
-  private static int bearablePercent(Replica replica) {
-    if (replica.group.equals(Group.CONTROL)) {
+  private int bearablePercent(Group group) {
+    if (group.equals(Group.CONTROL)) {
       return CONTROLS_BEARABLE_PERCENT;
     }
-    boolean coordinatesMany =
-        replica.group.partition() == 0 && replica.children().size() >= MANY_CHILDREN;
-    return coordinatesMany ? COORDINATORS_BEARABLE_PERCENT : 0;
+    return isCoordinator(group) && isAmongMany(group) ? COORDINATORS_BEARABLE_PERCENT : 0;
+  }
+
+  private static boolean isCoordinator(Group group) {
+    return group.partition() == 0;
   }
 
   /** Of robbed replicas, one or another is always far less slow for a moment. */
@@ -138,11 +239,11 @@ final class Leads {
         && 100 - theirs < LEAST_SPEEDUP_AMONG_ROBBED * (100 - thefts.own().atLeast());
   }
 
-  private Prospect withOneMore(int node) {
+  private Prospect withOneMore(int node, double stolenPercent) {
     Vitals vitals = links.vitalsOf(node);
     return new Prospect(
         vitals,
-        thefts.of(node).lately(),
+        stolenPercent,
         vitals.busyLeads() + untold.stream().filter(it -> it.node == node).count() + 1);
   }
 

@@ -18,6 +18,11 @@ public interface Owner extends Peers {
   /** The nodes thought to hold a group's replicas, the likeliest leader first. */
   List<Integer> replicas(Group group);
 
+  /** How many partitions a space has, or 0 if it is not known. */
+  default int partitionCount(int space) {
+    return 0;
+  }
+
   /** Whether a group may have finished a later move, after which this node deleted a replica. */
   default boolean hasMovedSince(Group group, long reachedEpoch) {
     return true;

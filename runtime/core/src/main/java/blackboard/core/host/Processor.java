@@ -7,7 +7,8 @@ package blackboard.core.host;
  *     ran
  * @param stolenPercent the share of the time in which the machine or the process stood still
  * @param busyPercent the share of the node's cores that they used
+ * @param isIdle whether they did too little for a loss to matter
  */
-public record Processor(int stretchPercent, int stolenPercent, int busyPercent) {
-  public static final Processor IDLE = new Processor(100, 0, 0);
+public record Processor(int stretchPercent, int stolenPercent, int busyPercent, boolean isIdle) {
+  public static final Processor IDLE = new Processor(100, 0, 0, true);
 }

@@ -5,11 +5,13 @@ import blackboard.core.mesh.Links;
 import blackboard.core.mesh.PeerMessage.Knock;
 import blackboard.wire.Group;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Opens, ahead of need, the links that a node of a busy large cluster would use as a leader: those
- * to its relays, and those to the leaders that report to its replicas' groups. A new leader would
+ * Opens, ahead of need, the links that a node of a busy cluster would use as a leader: those
+ * to its relays, and those to the leaders that report to its replicas' groups. Without relays, a
+ * space of many partitions needs those to all its leaders. A new leader would
  * otherwise shake hands with dozens of nodes while a run waits for it. See
  * journal/a-thousand-nodes-under-churn.md.
  */
@@ -19,6 +21,9 @@ final class StandbyLinks {
 
   private static final int TURN_MILLIS = 1000;
   private static final int TURNS = HostTimings.STANDBY_KNOCK_MILLIS / TURN_MILLIS;
+
+  /** A smaller cluster closes its idle links sooner. */
+  private static final int MESHED_TURNS = HostTimings.IDLE_LINK_MILLIS / TURN_MILLIS / 3;
 
   /** A node that is slow sees no posts, and leads again when it has recovered. */
   private static final int BUSY_MEMORY_MILLIS = 2 * HostTimings.LONGEST_RECOVERY_MILLIS;
@@ -53,10 +58,11 @@ final class StandbyLinks {
     }
     sinceTurnMillis = 0;
     turn++;
+    int turns = owner.isLargeCluster() ? TURNS : MESHED_TURNS;
     // Each pair has its own turn, so that a newcomer is not dialled by all its neighbours at once.
     knock(
         wanted()
-            .filter(node -> (turn + self + node + node / TURNS) % TURNS == 0)
+            .filter(node -> (turn + self + node + node / turns) % turns == 0)
             .filter(node -> !links.outlastsATurn(node)));
     if (hurries) {
       hurries = false;
@@ -85,10 +91,22 @@ final class StandbyLinks {
     return wanted().filter(node -> !links.linked().contains(node));
   }
 
+  private Stream<Group> groupsOfWideSpaces() {
+    return replicas.stream()
+        .map(replica -> replica.group.space())
+        .distinct()
+        .filter(space -> owner.partitionCount(space) >= Leads.MANY_PARTITIONS)
+        .flatMap(space ->
+            IntStream.range(0, owner.partitionCount(space)).mapToObj(it -> new Group(space, it)));
+  }
+
   private Stream<Integer> wanted() {
     // Small heaps have no room for links that they may never use.
-    if (!owner.isLargeCluster() || links.beatsSlowly() || sincePostMillis >= BUSY_MEMORY_MILLIS) {
+    if (links.beatsSlowly() || sincePostMillis >= BUSY_MEMORY_MILLIS) {
       return Stream.empty();
+    }
+    if (!owner.isLargeCluster()) {
+      return groupsOfWideSpaces().flatMap(router::firstChoice).distinct();
     }
     Stream<Group> children = replicas.stream().flatMap(replica -> replica.children().stream());
     return Stream.concat(owner.allRelays().stream(), children.flatMap(router::firstChoice))

@@ -40,6 +40,11 @@ final class SpeedMeter implements IntFunction<Processor> {
   /** A process that loses this much may be idle only because it has given its leads away. */
   private static final int NOTABLE_PERCENT = 10;
 
+  /** A host that admits to this much needs only spot checks, whose wakings add to the loss. */
+  private static final int CANDID_PERCENT = 3;
+
+  private static final int READINGS_PER_SPOT_CHECK = 8;
+
   private final Pool thread;
   private final int cores;
   private final AtomicBoolean reading = new AtomicBoolean();
@@ -56,8 +61,8 @@ final class SpeedMeter implements IntFunction<Processor> {
   /** An idle process loses nothing by it, and the wakings would be much of what it does. */
   private boolean mindsTheft;
 
-  /** Where Linux shows the theft, an idle process's wakings would only add to it. */
-  private boolean triesInstants;
+  private boolean isHostCandid;
+  private long readings;
 
   SpeedMeter(int cores, Consumer<Throwable> failed) {
     this.thread = new Pool("speed", 1, failed);
@@ -79,22 +84,23 @@ final class SpeedMeter implements IntFunction<Processor> {
   }
 
   private void read(long startNanos, long gapNanos) {
-    int missedPercent = triesInstants ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
+    boolean counts = mindsTheft && (!isHostCandid || ++readings % READINGS_PER_SPOT_CHECK == 0);
+    int missedPercent = counts ? 100 * countMissed(startNanos, gapNanos) / INSTANTS : 0;
     RunQueue.Times times = queue.take();
     long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
     readAtNanos += elapsedNanos;
     long ran = times.ranNanos();
     int hostsPercent = host.takePercent();
-    int stolenPercent = mindsTheft ? Math.max(missedPercent, hostsPercent) : 0;
+    int stolenPercent = Math.max(missedPercent, hostsPercent);
+    isHostCandid = hostsPercent >= CANDID_PERCENT && missedPercent < hostsPercent + NOTABLE_PERCENT;
     double neededNanos = Math.max((double) ran, LEAST_CORES * elapsedNanos);
     latest =
         new Processor(
             (int) (100 + 100 * times.waitedNanos() / neededNanos),
             stolenPercent,
-            (int) (100 * ran / elapsedNanos / cores));
-    boolean works = ran >= WORKING_CORES * elapsedNanos;
-    mindsTheft = works || stolenPercent >= NOTABLE_PERCENT;
-    triesInstants = mindsTheft && (works || hostsPercent < NOTABLE_PERCENT);
+            (int) (100 * ran / elapsedNanos / cores),
+            !mindsTheft);
+    mindsTheft = ran >= WORKING_CORES * elapsedNanos || (mindsTheft && stolenPercent >= NOTABLE_PERCENT);
     reading.set(false);
   }
 
