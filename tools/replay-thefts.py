@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares rules for leads and replicas on machines whose time is stolen. It needs numpy.
 
-  replay-thefts.py thousand|billions RULE...     a rule is name=value,... from the class Rule
+  replay-thefts.py thousand|fewer|billions RULE...     a rule is name=value,... from the class Rule
 
 Theft drifts as in noisy.py. A share of a run waits whenever one of its steps meets a stopped
 machine, and a stage waits for its last share. journal/leads-by-expected-time.md has the fit to
@@ -31,6 +31,7 @@ class Cluster:
 
 CLUSTERS = {
     "thousand": Cluster(50, 20, 8, 0.085, [(2, 2), (169, 2), (46, 3), (23, 3), (11, 4), (5, 5)], 4),
+    "fewer": Cluster(50, 20, 8, 0.085, [(2, 2), (50, 12), (9, 10), (3, 12)], 4),
     "billions": Cluster(
         48, 1, 5, 0.065, [(2, 15), (126, 34), (40, 12), (20, 15), (10, 25), (5, 30), (2, 30)], 8
     ),

@@ -11,14 +11,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Each node has one core, and leads two partitions whose tasks take time. */
+/** Each node has one core, and leads partitions whose tasks take time. */
 class BusyLeadsTest {
   private static final int PARTITIONS = 12;
 
   record Job(long key) {}
 
   private final List<SimNode> nodes = new ArrayList<>();
-  private final Script script = new Script(6, PARTITIONS, this::define);
+  private Script script = new Script(6, PARTITIONS, this::define);
   private long key;
 
   private void define(Rules rules) {
@@ -75,6 +75,20 @@ class BusyLeadsTest {
     assertThat(leaders()).contains(victim);
   }
 
+  @Test
+  void amongManyTheyComeBackOnceThatShortensTheQueues() {
+    script = new Script(3, 48, this::define);
+    nodes.addAll(script.cluster.nodes());
+    work(12);
+    SimNode victim = script.leader(script.partition(1));
+    victim.stealTime(70);
+    work(6);
+    assertThat(leaders()).filteredOn(victim::equals).hasSizeLessThan(10);
+    victim.stealTime(0);
+    work(30);
+    assertThat(leaders()).filteredOn(victim::equals).hasSizeGreaterThan(11);
+  }
+
   private void work(int seconds) {
     long endNanos = script.world.timeline().nanos() + seconds * SECONDS;
     for (; script.world.timeline().nanos() < endNanos; key += 100) {
@@ -85,7 +99,7 @@ class BusyLeadsTest {
   }
 
   private List<SimNode> leaders() {
-    return IntStream.range(0, PARTITIONS)
+    return IntStream.range(0, script.spec.partitions())
         .mapToObj(it -> script.leader(script.partition(it)))
         .toList();
   }

@@ -158,11 +158,6 @@ public final class Outgoing implements OtherLeaders {
     leadership.whenConfirmed(job);
   }
 
-  /** See {@link Leadership#expectLull}. */
-  public void expectLull() {
-    leadership.expectLull();
-  }
-
   /** Messages on channels may linger; phases and reports never do. */
   public void flush(Phase phase, int lingerMillis) {
     for (Addressed addressed : messages) {

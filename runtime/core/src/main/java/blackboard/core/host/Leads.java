@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** Chooses the successors of a node that is slow, robbed or about to stop. */
 final class Leads {
@@ -21,7 +22,7 @@ final class Leads {
   private static final int FAR_LESS_FACTOR = 2;
 
   /** For so long a follower's beats may not count a lead that it was handed. */
-  private static final long UNTOLD_NANOS = 4L * CHECKUP_MILLIS * 1_000_000;
+  private static final long UNTOLD_NANOS = 3L * CHECKUP_MILLIS * 1_000_000;
 
   /**
    * A new coordinator must hear from every partition before any run goes on. Among many
@@ -36,7 +37,6 @@ final class Leads {
   private static final double LEAST_SPEEDUP_AMONG_ROBBED = 1.5;
 
   static final int MANY_PARTITIONS = 48;
-  private static final double LEAST_SPEEDUP = 1.3;
 
   /** Without a difference in theft, where leads lie is for the planner to say. */
   private static final int LEAST_THEFT_POINTS = 10;
@@ -46,13 +46,18 @@ final class Leads {
 
   private enum Move {
     NONE,
-    AT_LULL,
-    AT_ONCE
+    FOR_NOW,
+    FOR_A_REST
   }
 
   private interface Judge {
     Move of(Replica replica, Prospect staying, int follower);
   }
+
+  /** For so long a node counts a new lead as busy, whatever its work. */
+  private static final long UNMEASURED_NANOS = 12_000_000_000L;
+
+  private record Rest(long sinceNanos, boolean wasBusy) {}
 
   private record Handed(int node, long nanos) {}
 
@@ -73,7 +78,7 @@ final class Leads {
   private final Owner owner;
   private final Loop loop;
   private final ArrayDeque<Handed> untold = new ArrayDeque<>();
-  private final Map<Group, Long> restsUntilNanos = new HashMap<>();
+  private final Map<Group, Rest> rests = new HashMap<>();
   final Thefts thefts;
   private boolean limpsForTheft;
 
@@ -88,7 +93,7 @@ final class Leads {
   void noteCheckup(boolean isForTheft) {
     limpsForTheft = isForTheft;
     thefts.noteCheckup();
-    restsUntilNanos.values().removeIf(end -> loop.nanos() - end >= 0);
+    rests.values().removeIf(it -> loop.nanos() - it.sinceNanos >= REST_NANOS);
   }
 
   /** Hands over what others would lead better. */
@@ -100,7 +105,7 @@ final class Leads {
 
   /** A follower that is busy, slow or newly started will do as a last resort. */
   void shedToAnyone(List<Replica> replicas) {
-    shed(replicas, (_, _, _) -> Move.AT_ONCE);
+    shed(replicas, (_, _, _) -> Move.FOR_NOW);
   }
 
   /** Whether this node should ask for a lead that the map gives it. */
@@ -112,11 +117,11 @@ final class Leads {
     var taking = new Prospect(own, thefts.own().atMost(), own.busyLeads() + 1L);
     Vitals theirs = links.vitalsOf(leader);
     var keeping = new Prospect(theirs, thefts.of(leader).lately(), theirs.busyLeads());
-    if (taking.stolenPercent < keeping.stolenPercent + LEAST_THEFT_POINTS
-        && !restsUntilNanos.containsKey(group)) {
-      return true;
-    }
-    return !isCoordinator(group) && taking.burden() * LEAST_SPEEDUP < keeping.burden();
+    boolean pays = !isCoordinator(group) && taking.burden() * leastSpeedup() < keeping.burden();
+    Rest rest = rests.get(group);
+    return rest == null
+        ? pays || taking.stolenPercent < keeping.stolenPercent + LEAST_THEFT_POINTS
+        : pays && rest.wasBusy && loop.nanos() - rest.sinceNanos >= UNMEASURED_NANOS;
   }
 
   /** Shares the leads out among the followers, the busiest first, so that none gets all. */
@@ -127,7 +132,7 @@ final class Leads {
             .filter(it -> it.leads() && !it.raft.isHandingOver())
             .sorted(Comparator.comparingInt(it -> -workOf(it)))
             .toList();
-    long busyLeads = led.stream().filter(it -> workOf(it) > 0 && !it.handover.isPlanned()).count();
+    long busyLeads = led.stream().filter(it -> workOf(it) > 0).count();
     Map<Integer, Integer> handed = new HashMap<>();
     for (Replica replica : led) {
       boolean isBusy = workOf(replica) > 0;
@@ -163,23 +168,23 @@ final class Leads {
   }
 
   private boolean begin(Replica replica, int node, Move move) {
-    if (move == Move.AT_LULL && replica.handover.plan(node)) {
-      restsUntilNanos.put(replica.group, loop.nanos() + REST_NANOS);
-      return true;
+    boolean begins = move != Move.NONE && replica.raft.transferLead(node);
+    if (begins && move == Move.FOR_A_REST) {
+      rests.put(replica.group, new Rest(loop.nanos(), workOf(replica) > 0));
     }
-    return move == Move.AT_ONCE && replica.raft.transferLead(node);
+    return begins;
   }
 
   private Move judge(Replica replica, Prospect staying, int node, boolean isFit) {
     Vitals theirs = links.vitalsOf(node);
     if (!isFit && !isOnlyRobbed(staying.vitals, theirs, limpsForTheft)) {
-      return wouldDoBetter(theirs, staying.vitals) ? Move.AT_ONCE : Move.NONE;
+      return wouldDoBetter(theirs, staying.vitals) ? Move.FOR_NOW : Move.NONE;
     }
     if (staying.stolenPercent < bearablePercent(replica.group)) {
       return Move.NONE;
     }
     if (isAmongMany(replica.group)) {
-      return isWorthAHandover(replica, staying, node) ? Move.AT_LULL : Move.NONE;
+      return isWorthAHandover(replica, staying, node) ? Move.FOR_A_REST : Move.NONE;
     }
     boolean goes =
         !isFit
@@ -187,7 +192,7 @@ final class Leads {
             && !isRobbedToo(node)
             && (workOf(replica) == 0
                 || pays(staying, withOneMore(node, thefts.of(node).lately()), limpsForTheft));
-    return goes ? Move.AT_ONCE : Move.NONE;
+    return goes ? Move.FOR_NOW : Move.NONE;
   }
 
   /**
@@ -198,21 +203,27 @@ final class Leads {
     return owner.isLargeCluster() || owner.partitionCount(group.space()) >= MANY_PARTITIONS;
   }
 
+  /** In a large cluster a new leader starts without direct links, and has mostly never led. */
+  private double leastSpeedup() {
+    return owner.isLargeCluster() ? 1.4 : 1.25;
+  }
+
   private boolean isWorthAHandover(Replica replica, Prospect staying, int node) {
     Vitals theirs = links.vitalsOf(node);
     Prospect going = withOneMore(node, thefts.of(node).atMost());
+    double ifBusy = staying.burden() / going.burden();
+    double ifLight = staying.theftFactor() / going.theftFactor();
+    OptionalInt work = owner.work(replica.group);
     double speedup =
-        workOf(replica) > 0
-            ? staying.burden() / going.burden()
-            : staying.theftFactor() / going.theftFactor();
+        work.isEmpty() ? Math.min(ifBusy, ifLight) : work.getAsInt() > 0 ? ifBusy : ifLight;
     boolean isFit =
         theirs.takesLeads()
             || (theirs.limps() && Gauge.worstLag(theirs, staying.vitals) < LEAST_GAIN);
     return isFit
-        && speedup >= LEAST_SPEEDUP
+        && speedup >= leastSpeedup()
         && staying.stolenPercent - going.stolenPercent >= LEAST_THEFT_POINTS
         && !isRobbedToo(node)
-        && !replica.handover.isNewcomer(node);
+        && !replica.newcomers.include(node);
   }
 
   /** One that has only just come must be weighed too, or a relapse would send all away. */

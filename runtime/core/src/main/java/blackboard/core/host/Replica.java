@@ -49,7 +49,7 @@ final class Replica implements Environment {
   private final StoredLog log;
   final Raft raft;
   final Bypasses bypasses;
-  final PlannedHandover handover;
+  final Newcomers newcomers;
   final Actor actor;
   final ReplicaGate gate;
   private final Feed feed;
@@ -91,7 +91,7 @@ final class Replica implements Environment {
     links = shared.links();
     owner = shared.owner();
     bypasses = new Bypasses(shared);
-    handover = new PlannedHandover(this, loop);
+    newcomers = new Newcomers(loop);
     group = stored.group();
     unweighed = new UnweighedEntries(shared.room(), machine);
     unapplied = new UnappliedEntries(shared.memory(), machine);
@@ -631,7 +631,6 @@ final class Replica implements Environment {
 
   @Override
   public void deposed() {
-    handover.cancel();
     // The next leader may take no detour, so these would not hear of it.
     bypasses.nodes().forEach(node -> send(node, new Message.NotLeading(raft.term())));
     if (tenure != null) {
@@ -735,7 +734,7 @@ final class Replica implements Environment {
         || reported.sure() != log.sure()
         || reported.members() != members) {
       lastLeader = raft.leader() == 0 ? lastLeader : raft.leader();
-      handover.noteVoters(reported.members().voters(), members.voters());
+      newcomers.noteVoters(reported.members().voters(), members.voters());
       reported = new Reported(raft.leader(), isServing(), log.sure(), members);
       reviewRoom();
       loop.execute(() -> owner.changed(group));

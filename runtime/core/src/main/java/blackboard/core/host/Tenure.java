@@ -142,13 +142,6 @@ final class Tenure implements Leadership {
     afterCommit(replica.gate::deposed, 0);
   }
 
-  @Override
-  public void expectLull() {
-    if (replica.handover.isPlanned()) {
-      afterCommit(replica.handover::begin, 0);
-    }
-  }
-
   private void afterCommit(Runnable effect, long bodyBytes) {
     gathered.add(new AfterCommit(effect, bodyBytes + HELD_BYTES));
     gatheredBytes += bodyBytes + HELD_BYTES;
@@ -228,7 +221,6 @@ final class Tenure implements Leadership {
       wishes = handed;
       handed = new ArrayList<>();
     }
-    long indexBefore = lastProposedIndex;
     for (Wish wish : wishes) {
       switch (wish) {
         case Propose(byte[] entry, boolean quiet) -> {
@@ -241,9 +233,6 @@ final class Tenure implements Leadership {
         case Confirmed(Runnable effect) ->
             awaitingRound.add(new Held(lastProposedIndex, raft.requestRound(), effect, 0));
       }
-    }
-    if (lastProposedIndex != indexBefore) {
-      replica.handover.noteProposal();
     }
   }
 

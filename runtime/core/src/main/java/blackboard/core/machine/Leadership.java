@@ -61,12 +61,6 @@ public interface Leadership {
    */
   default void redirectCalls() {}
 
-  /**
-   * Says that the machine expects a pause, once every entry proposed so far has committed. A
-   * handover then holds nobody up.
-   */
-  default void expectLull() {}
-
   /** Runs a job as one of the machine's events, when {@link #answerConfirmed} would answer. */
   void whenConfirmed(Runnable job);
 

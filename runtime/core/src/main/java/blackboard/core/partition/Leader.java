@@ -78,7 +78,6 @@ final class Leader {
   private final @Nullable ShareClock shareClock;
 
   private long busyNanos;
-  private long finishedRun = -1;
 
   /** Whether the last batch has left its effects to be proposed with those of the next. */
   private boolean entryIsOpen;
@@ -556,10 +555,6 @@ final class Leader {
     List<Due> accepted = isDoneAhead ? parts.endMarks.accepted() : List.of();
     long dueMillis = tracker.report(own, accepted, asks, loaded);
     outgoing.flush(phase, parts.pace.lingerMillis());
-    if (phase.isAdmitted() && own.hasNothingLeft() && phase.version() > finishedRun) {
-      finishedRun = phase.version();
-      outgoing.expectLull();
-    }
     return dueMillis;
   }
 

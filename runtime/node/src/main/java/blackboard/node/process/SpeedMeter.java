@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 
 /**
  * Measures how much of its cores this process really gets. Each answer is the last reading, and
@@ -53,7 +54,7 @@ final class SpeedMeter implements IntFunction<Processor> {
 
   // Only the meter's thread uses these.
   private final RunQueue queue = new RunQueue();
-  private final HostSteal host = new HostSteal(HostSteal.STAT);
+  private final IntSupplier takeHostsPercent;
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
   private long readAtNanos = System.nanoTime();
@@ -65,6 +66,11 @@ final class SpeedMeter implements IntFunction<Processor> {
   private long readings;
 
   SpeedMeter(int cores, Consumer<Throwable> failed) {
+    this(cores, new HostSteal(HostSteal.STAT)::takePercent, failed);
+  }
+
+  SpeedMeter(int cores, IntSupplier takeHostsPercent, Consumer<Throwable> failed) {
+    this.takeHostsPercent = takeHostsPercent;
     this.thread = new Pool("speed", 1, failed);
     this.cores = cores;
   }
@@ -90,7 +96,7 @@ final class SpeedMeter implements IntFunction<Processor> {
     long elapsedNanos = Math.max(1, System.nanoTime() - readAtNanos);
     readAtNanos += elapsedNanos;
     long ran = times.ranNanos();
-    int hostsPercent = host.takePercent();
+    int hostsPercent = takeHostsPercent.getAsInt();
     int stolenPercent = Math.max(missedPercent, hostsPercent);
     isHostCandid = hostsPercent >= CANDID_PERCENT && missedPercent < hostsPercent + NOTABLE_PERCENT;
     double neededNanos = Math.max((double) ran, LEAST_CORES * elapsedNanos);
