@@ -68,16 +68,16 @@ class Replay:
         self.is_small = (self.tier != 1) | (cluster.nodes_per_machine > 1)
         first = 3 * self.all % cluster.machines
         turn = 3 * self.all // cluster.machines
-        self.replicas = (
-            first[:, None] + (turn[:, None] + np.arange(3)) % 3
-        ) % cluster.machines
+        self.replicas = (first[:, None] + (turn[:, None] + np.arange(3)) % 3) % cluster.machines
         self.lead = np.zeros(len(self.all), int)
         self.moved_at = np.full(len(self.all), -1e9)
         self.drifts = self.weather.normal(size=(2, cluster.machines + cluster.services))
         self.lately, self.lasting = np.zeros((2, cluster.machines))
         self.ill, self.well = np.zeros((2, len(self.all), 3))
         self.limps = np.zeros((len(self.all), 3), bool)
-        self.led_seconds = np.tile([99.0 if cluster.nodes_per_machine == 1 else 0.0], self.ill.shape)
+        self.led_seconds = np.tile(
+            [99.0 if cluster.nodes_per_machine == 1 else 0.0], self.ill.shape
+        )
         self.led_seconds[:, 0] = 99
         self.handovers = self.copies = 0
 

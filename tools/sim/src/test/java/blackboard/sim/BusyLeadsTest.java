@@ -19,12 +19,13 @@ class BusyLeadsTest {
 
   private final List<SimNode> nodes = new ArrayList<>();
   private Script script = new Script(6, PARTITIONS, this::define);
+  private long taskNanos = MILLIS;
   private long key;
 
   private void define(Rules rules) {
     rules.inRuns();
     var jobs = rules.bag(Job.class, rules.hashed(Long.class), Job::key);
-    rules.rule("work", jobs).fire((_, _) -> nodes.forEach(it -> it.spend(MILLIS)));
+    rules.rule("work", jobs).fire((_, _) -> nodes.forEach(it -> it.spend(taskNanos)));
   }
 
   @Test
@@ -77,6 +78,7 @@ class BusyLeadsTest {
 
   @Test
   void amongManyTheyComeBackOnceThatShortensTheQueues() {
+    taskNanos *= 4;
     script = new Script(3, 48, this::define);
     nodes.addAll(script.cluster.nodes());
     work(12);
@@ -85,7 +87,7 @@ class BusyLeadsTest {
     work(6);
     assertThat(leaders()).filteredOn(victim::equals).hasSizeLessThan(10);
     victim.stealTime(0);
-    work(30);
+    work(20);
     assertThat(leaders()).filteredOn(victim::equals).hasSizeGreaterThan(11);
   }
 

@@ -18,7 +18,8 @@ class ManyLeadersTest {
   }
 
   private static Script start(int nodes) {
-    var script = new Script(nodes, PARTITIONS, new Pyramid(), Tuning.DEFAULT.withRebuildAfter(1000));
+    var script =
+        new Script(nodes, PARTITIONS, new Pyramid(), Tuning.DEFAULT.withRebuildAfter(1000));
     script.runFor(12 * SECONDS);
     return script;
   }
@@ -49,6 +50,19 @@ class ManyLeadersTest {
 
     script.cluster.nodes().forEach(node -> node.stealTime(node.equals(home) ? 0 : 40));
     script.runFor(6 * SECONDS);
+    assertThat(script.leader(group)).isSameAs(home);
+  }
+
+  @Test
+  void itAlsoComesBackFromANodeThatIsBusy() {
+    Script script = start(3);
+    Group group = script.partition(1);
+    SimNode home = script.leader(group);
+    home.stealTime(40);
+    script.runFor(4 * SECONDS);
+    home.stealTime(0);
+    script.leader(group).busyPercent = 80;
+    script.runFor(20 * SECONDS);
     assertThat(script.leader(group)).isSameAs(home);
   }
 

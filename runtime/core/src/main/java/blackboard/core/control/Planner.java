@@ -47,6 +47,7 @@ final class Planner {
   private final int movesPerNode;
   private final ClusterMap map;
   private final Map<Integer, Integer> replicasWanted = new TreeMap<>();
+  private final boolean isLargeCluster;
   private final boolean awaitsReports;
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
@@ -66,6 +67,7 @@ final class Planner {
     room = new Room(tally, loads);
     movesPerNode = tuning.movesPerNode();
     map = draft.map();
+    isLargeCluster = tuning.isLarge(map);
     awaitsReports = loads.awaitsReports(map);
     tally.takers().forEach(share -> onePerZone.put(share.member.profile().zone(), share.member));
     oneFailureDomain =
@@ -90,7 +92,7 @@ final class Planner {
       }
       room.relieve(this::mayRelieve);
       exiles.keepThoseOf(map);
-      new Refuge(tally, loads, exiles, this::mayFlee).plan();
+      new Refuge(tally, loads, exiles, this::mayFlee, isLargeCluster).plan();
       for (Group group : tally.groups()) {
         widen(group);
       }

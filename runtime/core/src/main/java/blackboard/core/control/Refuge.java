@@ -24,12 +24,17 @@ final class Refuge {
   /** Each move stalls a run or two a little, and a repair may need the nodes at any time. */
   private static final int MOST_MOVES = 3;
 
+  /** Among so many machines some majority is always robbed, and copies would never cease. */
+  private static final int LARGE_CLUSTERS_BEARABLE_PERCENT = 35;
+
+  private final int bearablePercent;
   private final Tally tally;
   private final Loads loads;
   private final Exiles exiles;
   private final Planner.Movable movable;
 
-  Refuge(Tally tally, Loads loads, Exiles exiles, Planner.Movable movable) {
+  Refuge(Tally tally, Loads loads, Exiles exiles, Planner.Movable movable, boolean isLargeCluster) {
+    bearablePercent = isLargeCluster ? LARGE_CLUSTERS_BEARABLE_PERCENT : 0;
     this.tally = tally;
     this.loads = loads;
     this.exiles = exiles;
@@ -70,7 +75,11 @@ final class Refuge {
 
   private boolean hasRobbedMajority(Placement placement) {
     List<Integer> replicas = placement.replicas();
-    return 2 * replicas.stream().filter(loads::isRobbed).count() > replicas.size();
+    long robbed =
+        replicas.stream()
+            .filter(it -> loads.isRobbed(it) && loads.stolenPercent(it) >= bearablePercent)
+            .count();
+    return 2 * robbed > replicas.size();
   }
 
   private boolean flee(Group group) {

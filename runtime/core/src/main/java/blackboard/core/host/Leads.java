@@ -25,8 +25,8 @@ final class Leads {
   private static final long UNTOLD_NANOS = 3L * CHECKUP_MILLIS * 1_000_000;
 
   /**
-   * A new coordinator must hear from every partition before any run goes on. Among many
-   * that costs a run ten times what a bearable loss does (journal/leads-that-pile-up.md).
+   * A new coordinator must hear from every partition before any run goes on. Among many that costs
+   * a run ten times what a bearable loss does (journal/leads-that-pile-up.md).
    */
   private static final int COORDINATORS_BEARABLE_PERCENT = 40;
 
@@ -119,7 +119,8 @@ final class Leads {
     var keeping = new Prospect(theirs, thefts.of(leader).lately(), theirs.busyLeads());
     boolean pays = !isCoordinator(group) && taking.burden() * leastSpeedup() < keeping.burden();
     Rest rest = rests.get(group);
-    return rest == null
+    boolean needsRelief = !theirs.takesLeads() && !theirs.limps();
+    return rest == null || needsRelief
         ? pays || taking.stolenPercent < keeping.stolenPercent + LEAST_THEFT_POINTS
         : pays && rest.wasBusy && loop.nanos() - rest.sinceNanos >= UNMEASURED_NANOS;
   }

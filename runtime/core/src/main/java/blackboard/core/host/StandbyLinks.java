@@ -9,11 +9,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Opens, ahead of need, the links that a node of a busy cluster would use as a leader: those
- * to its relays, and those to the leaders that report to its replicas' groups. Without relays, a
- * space of many partitions needs those to all its leaders. A new leader would
- * otherwise shake hands with dozens of nodes while a run waits for it. See
- * journal/a-thousand-nodes-under-churn.md.
+ * Opens, ahead of need, the links that a node of a busy cluster would use as a leader: those to its
+ * relays, and those to the leaders that report to its replicas' groups. Without relays, a space of
+ * many partitions needs those to all its leaders. A new leader would otherwise shake hands with
+ * dozens of nodes while a run waits for it. See journal/a-thousand-nodes-under-churn.md.
  */
 final class StandbyLinks {
   /** This opens a link, and keeps it from being idle. */

@@ -69,6 +69,24 @@ class RefugeTest {
   }
 
   @Test
+  void aLargeClusterBearsMoreAndPrefersNodesThatRunTheSpace() {
+    var large = new PaperCluster(90, n -> "h" + n, _ -> "");
+    large.work = _ -> 100;
+    large.create("s", 6);
+    large.pass(60);
+    List<Integer> robbed = large.partitions().getFirst().replicas();
+    var warm = large.partitions().stream().flatMap(it -> it.replicas().stream()).toList();
+    large.stolenPercent = node -> robbed.contains(node) ? 30 : 0;
+    assertThat(large.staysStill(60)).isTrue();
+    large.stolenPercent = node -> robbed.contains(node) ? 40 : 0;
+    large.pass(30);
+    assertThat(large.partitions().getFirst().replicas())
+        .isSubsetOf(warm)
+        .filteredOn(robbed::contains)
+        .hasSize(1);
+  }
+
+  @Test
   void nothingMovesInAnIdleSpace() {
     cluster.work = _ -> 0;
     cluster.pass(60);

@@ -106,7 +106,8 @@ final class SpeedMeter implements IntFunction<Processor> {
             stolenPercent,
             (int) (100 * ran / elapsedNanos / cores),
             !mindsTheft);
-    mindsTheft = ran >= WORKING_CORES * elapsedNanos || (mindsTheft && stolenPercent >= NOTABLE_PERCENT);
+    mindsTheft =
+        ran >= WORKING_CORES * elapsedNanos || (mindsTheft && stolenPercent >= NOTABLE_PERCENT);
     reading.set(false);
   }
 
