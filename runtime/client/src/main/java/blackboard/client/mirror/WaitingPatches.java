@@ -56,7 +56,7 @@ final class WaitingPatches {
       if (change.size() != base.size()) return null;
       for (Reply.Row row : change) {
         if (!row.patch()) return null;
-        room += HEADER_BYTES + row.bytes().length;
+        room += (long) HEADER_BYTES + row.bytes().length;
       }
     }
     if (OVERHEAD_BYTES + room > base.madeBytes / SHARE) return null;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,9 +35,9 @@ class WaitingPatchesTest {
 
   /** The versions of one key, as a partition has them. */
   private static final class History {
-    final List<TreeMap<Long, Shelf>> versions = new ArrayList<>();
+    final List<SortedMap<Long, Shelf>> versions = new ArrayList<>();
 
-    History(TreeMap<Long, Shelf> first) {
+    History(SortedMap<Long, Shelf> first) {
       versions.add(first);
     }
 
@@ -48,13 +49,13 @@ class WaitingPatchesTest {
       return new KeyRows<>(KEY, codec, 0, rows(Map.of(), versions.getFirst()), null);
     }
 
-    Stride.Part push(TreeMap<Long, Shelf> next) {
+    Stride.Part push(SortedMap<Long, Shelf> next) {
       var change = new Push.Change(KEY, rows(versions.getLast(), next));
       versions.add(next);
       return new Stride(new Push(0, versions.size() - 1, 0, List.of(List.of(change))), 0).table(0);
     }
 
-    private static List<Reply.Row> rows(Map<Long, Shelf> before, TreeMap<Long, Shelf> after) {
+    private static List<Reply.Row> rows(Map<Long, Shelf> before, SortedMap<Long, Shelf> after) {
       List<Reply.Row> rows = new ArrayList<>();
       after.forEach((row, shelf) -> {
         Shelf old = before.get(row);
@@ -67,14 +68,14 @@ class WaitingPatchesTest {
     }
   }
 
-  private static TreeMap<Long, Shelf> only(int level, int firstSlot) {
+  private static SortedMap<Long, Shelf> only(int level, int firstSlot) {
     int[] slots = new int[SLOTS];
     slots[0] = firstSlot;
     return new TreeMap<>(Map.of(0L, new Shelf(level, slots)));
   }
 
-  private static TreeMap<Long, Shelf> changed(TreeMap<Long, Shelf> rows, Random random) {
-    var next = new TreeMap<>(rows);
+  private static SortedMap<Long, Shelf> changed(SortedMap<Long, Shelf> rows, Random random) {
+    var next = new TreeMap<Long, Shelf>(rows);
     next.replaceAll((_, shelf) -> {
       int[] slots = shelf.slots().clone();
       for (int left = random.nextInt(random.nextInt(30) == 0 ? 400 : 4); left > 0; left--) {
