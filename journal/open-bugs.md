@@ -16,7 +16,6 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 | `admitted-write-saved-in-part`, `saved-write-repeat-is-busy`, `write-outlasts-timeout` | `Admission.grant` gives room that `refuses` will not honour. `AsyncSpace.write` passes the gate before it looks its key up, and `Space.whenThereIsRoom` gives each try the whole timeout. |
 | `one-waiting-task-stops-others` | A leader has one round under way for each set of partitions, and `Rounds` calls off only widened ones. So a lone round that queues behind a held key occupies its set for the whole outage. |
 | `sealed-hold-outlasts-lost-partition` | A sealed hold never lapses (`Revisions`), and ends only by entering the next revision, which needs every partition's report (`Switching`). |
-| `drain-stays-below-lost-relay` | Phases go down `ReportTree`, which is fixed, with 32 children. Nobody goes round a silent parent, and a paused leader does not ask. |
 | `parts-pass-the-time-limit` | `Budget.help` adds a helper's time only when it ends, and `Parts.run` does not compare the sum with the limit. |
 | `keyed-take-consumes-refused-tuple` | `RecordChecks` reads only the constructors of a sealed interface's cases, and misses their methods. An enum's constant with a body is missed alike. |
 | `deploy-refuses-own-cursor` | `ResolvedMatch.fingerprint` hashes the filter's key, which is there only while the key is a plain accessor. |

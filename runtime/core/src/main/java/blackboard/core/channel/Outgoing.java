@@ -58,6 +58,11 @@ public final class Outgoing implements OtherLeaders {
     messages.add(new Addressed(partition, message, null));
   }
 
+  /** Has a partition send something back, and so its phase. */
+  public void askForPhase(int partition) {
+    send(partition, new Message.Claim());
+  }
+
   /** For what stays true whoever leads, such as the outcome of a logged change. */
   public void answer(Caller caller, Reply reply) {
     answer(caller, reply, REPLIES.encode(reply));

@@ -186,6 +186,11 @@ public final class Reporter {
         && (heard.phase.equals(phase) || !isOpen(phase) || !owed.containsKey(member));
   }
 
+  /** Whether the coordinator's word comes through another partition. */
+  public boolean isRelayed() {
+    return parent != 0;
+  }
+
   public long question() {
     return question;
   }
