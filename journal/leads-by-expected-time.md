@@ -59,6 +59,8 @@ In the simulator, 24 nodes with 48 partitions lost time for two minutes, in two 
 | All linked | 190, 125 | 68, 57 | 471, 462 | 454, 474 |
 | With relays | 58, 75 | 46, 47 | 457, 457 | 468, 470 |
 
+On nine real nodes with 48 partitions, 75 s of `tools/noisy.py --steal 0.085 --slice 10` gave 86 handovers before and 55 after. Freshness p99 was 1,417 and 1,204 ms, but that is one run each on four crowded cores, whose calm phases differed as much.
+
 A wrong first try let any lead come home if the queues seemed to pay. A node counts a new lead as busy until it has measured it, so idle leads went straight back to the robbed node.
 
 ## What a handover loses

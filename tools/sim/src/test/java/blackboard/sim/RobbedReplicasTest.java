@@ -83,6 +83,6 @@ class RobbedReplicasTest {
       script.runFor(Math.max(0, began + SECONDS / 10 - timeline.nanos()));
       handovers += script.leader(door).equals(leader) ? 0 : 1;
     }
-    return waitedNanos / (10 * seconds);
+    return waitedNanos / (10L * seconds);
   }
 }

@@ -120,7 +120,7 @@ final class Leads {
     boolean pays = !isCoordinator(group) && taking.burden() * leastSpeedup() < keeping.burden();
     Rest rest = rests.get(group);
     boolean needsRelief = !theirs.takesLeads() && !theirs.limps();
-    return rest == null || needsRelief
+    return (rest == null || needsRelief)
         ? pays || taking.stolenPercent < keeping.stolenPercent + LEAST_THEFT_POINTS
         : pays && rest.wasBusy && loop.nanos() - rest.sinceNanos >= UNMEASURED_NANOS;
   }
