@@ -83,6 +83,9 @@ It is in the commit "Move leads among many by their gain, just after a run".
 
 A door's clients still shake hands with a leader that they have never called, which delays those acknowledgements once. A node's first lead is still slow for some seconds, though it has practised.
 
+A run at two billion edges, on quiet hosts and still without this rule and these links, had about 70 changes of leader a minute. A new leader's first share took 65 ms in the mean and 414 at p99.
+Two of the worst spells were no handovers: a node was silent for a quarter of a second, and its groups elected others. Two that followed a verdict waited 280 and 585 ms for their tuples, and **were not traced.** A missing link to the door would explain them.
+
 ## Should small partitions live on the quiet machines?
 
 Among 1,000 nodes a quarter hold nothing, so replicas could follow the quiet machines all the time. **The replay says that it does not pay.** Theft is half gone after 20 s, the best of three replicas is usually quiet already, and a copy stalls runs too.
