@@ -30,7 +30,7 @@ Two services shared 150,000 updates and 2,000 lookups a second on 50 million edg
 | **They wait in one array, and the names of changed keys are arrays of numbers** | 360 | 0.25, 0.25 | 0.16, 0.19 | 0.35, 0.34 |
 
 **The wrong guess** was that the collector's work would fall with the bytes. It goes by the objects that survive, and a list of patches had as many as the row that it spared. The keys that 32 versions had changed were objects too.
-Arrays of times fell from 58% of all allocation to a third of less. Most of the rest is the intake of traffic. Readers pay a tenth more here, where nearly every lookup is the first to read its cells.
+Arrays of times fell from 310 MB a second to 115. Most of the rest is the intake of traffic. Readers pay a tenth more here, where nearly every lookup is the first to read its cells.
 
 Leaving every small row to its reader, read or not, showed no gain at 195,000 updates a second with lookups.
 
