@@ -72,7 +72,7 @@ final class WaitingPatches {
   }
 
   long weightBytes() {
-    return OVERHEAD_BYTES + patches.length;
+    return (long) OVERHEAD_BYTES + patches.length;
   }
 
   List<List<Reply.Row>> changes() {
