@@ -34,6 +34,50 @@ These are one node's files after 100,000 updates a second on 10 million edges, w
 
 Checkpoints [keep step with the log](checkpoints-in-step.md), so a byte less of log is also two thirds of a byte less of checkpoint. The log therefore came first.
 
+## The result
+
+2fb2c5ce (0.7.0) and bc3a94a91 ran in turn under one driver, with 500,000 updates and 2,000 lookups a second on 50 million edges, for 40 s after 20 of warming up. All 72 checked answers were exact, and the host took 5 s or less.
+The later build has other changes too, of which none writes less.
+
+```sh
+tools/compare-main-job.sh run --rate 500000 --lookups 2000 --warm-up 20 --seconds 40 --checks 4
+```
+
+| | 0.7.0 | bc3a94a91 |
+|---|---|---|
+| Freshness p99, ms | **3,179, 3,064, 2,621** | 795, 815, 782 |
+| Acknowledgement p99 | **1.3% refused, 733, 487** | 53, 63, 53 |
+| Lookup p99 | 9, 9, 7 | 6, 6, 6 |
+| Written while the disk keeps up, MB/s | 490 to 550 | 235 to 285 |
+| So for each update, over three replicas | 1,040 bytes | 520 |
+| The nodes' cores | 9.1, 9.0, 8.4 | 9.4, 9.8, 9.1 |
+| A node's log and checkpoints, GB | 2.6 to 2.9, and 1.6 | 2.4 to 2.6, and 1.0 |
+| All nodes killed, until a fresh lookup; once | 8.5 s | 8.6 |
+| An emptied node, until all is healthy; once | 13.4 s | 14.1 |
+
+0.7.0 did less work, since its late runs folded more. The log is as long as before, and so holds twice the updates. That did not show in the restart.
+
+The gains alone are counted from the files of one run, and not from runs of their own. A node logs these bytes for an update:
+
+| | Bytes |
+|---|--:|
+| Patches and keys | 130 |
+| Outboxes | 25 |
+| The receivers' bags | 20 |
+| The door's inbox | 15 |
+| Replies and other rows | 10 |
+| All, plain | 199 |
+| The same, had no times been guessed | 211 |
+| **Compressed** | **106** |
+
+So guessing alone saves 5% here, and 8% on the smaller graph. Compressing entries alone saves 39% there, and 47% of the guessed ones here. Checkpoints shrink by 40%, which alone would be a sixth of all.
+The update itself is about 5 bytes, an edge and a weight. Only followers that [ran the rules themselves](entries-are-differences.md) could log so little. While they apply differences, the patches alone need about 65 (estimated).
+
+**What is left.** 1,000,000 a second ran once. It wrote 420 MB/s, met a slow spell of that disk, and failed with a freshness of 3,424 ms and 3% refused, with 8 cores idle. It has not run on a faster disk.
+One of the three runs at 500,000 ended in the start of such a spell, so the spells still come, and none has lasted ten minutes. Syncing checkpoints every megabyte was not tried again.
+
+**Other workloads** pay for it too. Compressing all of a node's log again took 0.3 to 1.3% of the three nodes' processor time in `short-hot`, `short-relay`, the bank and leases, and left 0.62, 0.75, 0.72 and 0.35 of it.
+
 ## Options
 
 | Option | Gain | Verdict |

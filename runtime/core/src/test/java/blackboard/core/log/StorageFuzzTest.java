@@ -226,7 +226,7 @@ class StorageFuzzTest {
         try (CheckpointReader pieces = log.readCheckpoint()) {
           assertThat(pieces).toIterable().containsExactly(body(term), lastPiece(term));
         }
-        long piecesBytes = body(term).length + lastPiece(term).length;
+        long piecesBytes = (long) body(term).length + lastPiece(term).length;
         assertThat(log.checkpointBytes()).isBetween(piecesBytes, piecesBytes + 100);
       }
     }
