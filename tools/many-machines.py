@@ -135,6 +135,7 @@ class Part:
         options, place = self.options, self.options.services.index(self.me)
         if place < options.loaders and not (self.notes / "serve.log").exists():
             self.load(place + 1)
+        self.await_nodes(1)
         flags = [
             "--cluster",
             self.cluster,
