@@ -77,6 +77,29 @@ One of those stood still for half a second, its leader resigned, and two groups 
 A candidate asked again for a trial vote when a voter came back, but not for a real one, and so waited for its next attempt. It now asks for both.
 In 60 simulated groups of two whose follower stalled three times, the worst waits after the last stall were 595, 483, 368 and 140 ms, and are now 364, 126, 101 and 59.
 
+## At two billion edges
+
+A run of 600 s on 48 nodes, with a death and a join, had changes 2 to 4 among many others. By the timeline's samples freshness was 477 / 959 ms, and acknowledgements 29 / 99, before the door's rest was shortened.
+The last partition of an upper tier waited under 1 ms for its opening. No run around the death took over a second, counting its wait for the cut and for the last service. Of 5,248 runs 25 did.
+
+| Seconds | Such runs | What held them up |
+|---|--:|---|
+| 188 to 190 | 4 | The door; 36 nodes' subtrees then waited 400 ms for its tuples. |
+| 247 to 295, from the rebuild's start | 11 | Four nodes paused once each for 210 to 320 ms, and the coordinator's for 304. One subtree waited 585 ms for its tuples. |
+| 462 to 464 | 5 | The joiner's first lead, while it paused for 75 to 120 ms twice a second. |
+| Others | 5 | |
+
+**Rebuilding still stalls runs, and the cure that was tried failed.** The guess was that a new copy loads at full speed, and one collection then copies it all. "Load a new copy no faster than it was sent" paces that.
+Four nodes on four cores of a crowded machine rebuilt a dead one's replicas of 8 million edges. These are the worst freshness and the longest pause, in ms.
+
+| | Paced | As it is |
+|---|---|---|
+| 12 partitions, heaps touched in advance | 1,073; 91 | 1,376; 45 |
+| 3 partitions, heaps that grow, twice | 2,293; 272 and 2,736; 329 | 2,310; 145 and 4,112; 950 |
+
+The machine's own noise is larger than any difference, and a copy that loads for longer cannot lead for longer, so it was taken out again. The pauses begin with the transfer, before any loading.
+They were also far shorter where the heaps had been touched, though with other partitions, so that is the next thing to try: a node could touch room for a copy when it is offered one.
+
 ## What a write waits for
 
 With one door a write takes one commit, and waits for no cut. With three, its key's home is mostly another door, so it takes two commits, and the slowest of three.

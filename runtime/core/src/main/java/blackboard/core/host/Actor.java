@@ -93,10 +93,6 @@ final class Actor {
     isElected = elected;
   }
 
-  boolean isElected() {
-    return isElected;
-  }
-
   /** Adds a job, which the machine sees after the next {@link #flush}. */
   void add(Job job) {
     gathered.add(job);

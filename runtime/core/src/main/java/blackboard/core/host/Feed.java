@@ -43,7 +43,6 @@ final class Feed {
   private final LoadingLine.Place place;
   private final long startNanos;
   private final long lastIndexAtStart;
-  private final boolean isEmptyAtStart;
   private long unreplayedBytes;
   private @Nullable Runnable whenLoaded;
   private boolean isInLine;
@@ -70,7 +69,6 @@ final class Feed {
     }
     boolean holdsTuples = !log.log().group().equals(Group.CONTROL);
     long fileBytes = log.log().checkpointBytes();
-    isEmptyAtStart = fileBytes == 0 && lastIndexAtStart == 0;
     isInLine = holdsTuples && fileBytes > 0;
     place = shared.loading().join(isInLine ? fileBytes : 0);
     whenLoaded = shared.checkup().beginLoading();
@@ -217,11 +215,10 @@ final class Feed {
   }
 
   private void restore() {
-    boolean isNewCopy = index == 0 && isEmptyAtStart;
     index = log.checkpointIndex();
     restoredIndex = index;
     restoresUnderWay++;
-    var restoring = new Restoring(log.log().readCheckpoint(), isNewCopy);
+    var restoring = new Restoring(machine, log.log().readCheckpoint(), place);
     actor.add(restoring);
     actor.then(() -> {
       log.log().noteLoaded(restoring.heapBytes);
@@ -230,22 +227,18 @@ final class Feed {
     });
   }
 
-  /**
-   * Takes one piece a turn, so that a large state does not keep a worker from other machines.
-   *
-   * <p>A new copy loads no faster than it was sent, unless it is elected. All that is loaded between
-   * two collections is copied in one pause, for which the node's leaders would hold up their runs.
-   */
-  private final class Restoring implements Actor.Job {
+  /** Takes one piece a turn, so that a large state does not keep a worker from other machines. */
+  private static final class Restoring implements Actor.Job {
+    private final Machine machine;
     private final CheckpointReader pieces;
-    private final boolean isPaced;
-    private long nextPieceNanos = loop.nanos();
+    private final LoadingLine.Place place;
     private Machine.@Nullable Restore restore;
     private long heapBytes;
 
-    Restoring(CheckpointReader pieces, boolean isPaced) {
+    Restoring(Machine machine, CheckpointReader pieces, LoadingLine.Place place) {
+      this.place = place;
+      this.machine = machine;
       this.pieces = pieces;
-      this.isPaced = isPaced;
     }
 
     @Override
@@ -254,9 +247,8 @@ final class Feed {
         restore = machine.restore();
       }
       if (pieces.hasNext()) {
-        if (millisToNextPiece() == 0 && place.mayLoad()) {
+        if (place.mayLoad()) {
           byte[] piece = pieces.next();
-          nextPieceNanos = loop.nanos() + 1_000_000L * piece.length / ImageSender.BYTES_PER_MILLI;
           restore.add(piece);
           heapBytes = restore.heapBytes();
           place.noteLoaded(piece.length, heapBytes);
@@ -271,13 +263,7 @@ final class Feed {
 
     @Override
     public long restMillis() {
-      return place.waits() ? ROOM_RECHECK_MILLIS : millisToNextPiece();
-    }
-
-    private long millisToNextPiece() {
-      return isPaced && !actor.isElected()
-          ? Math.max(0, (nextPieceNanos - loop.nanos()) / 1_000_000)
-          : 0;
+      return place.waits() ? ROOM_RECHECK_MILLIS : 0;
     }
 
     @Override

@@ -23,7 +23,7 @@ final class ImageSender {
   private static final int CHECKPOINT_RECHECK_MILLIS = 20;
 
   /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
-  static final int BYTES_PER_MILLI = 40 << 10;
+  private static final int BYTES_PER_MILLI = 40 << 10;
 
   private final Loop loop;
   private final Threads threads;

@@ -621,7 +621,7 @@ final class Replica implements Environment {
 
   @Override
   public boolean isFitToLead() {
-    return shared.checkup().isFitToLead() && !feed.isRestoring();
+    return shared.checkup().isFitToLead();
   }
 
   @Override
