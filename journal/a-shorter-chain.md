@@ -79,7 +79,7 @@ In 60 simulated groups of two whose follower stalled three times, the worst wait
 
 ## At two billion edges
 
-A run of 600 s on 48 nodes, with a death and a join, had changes 2 to 4 among many others. By the timeline's samples freshness was 477 / 959 ms, and acknowledgements 29 / 99, before the door's rest was shortened.
+A run of 600 s on 48 nodes, with a death and a join, had changes 2 to 4 among many others. By the timeline's samples freshness was 477 / 959 ms, and acknowledgements 29 / 99, before the door's rest was shortened. The drivers' own count gave about 480 / 1,050, so the limit was narrowly missed.
 The last partition of an upper tier waited under 1 ms for its opening. No run around the death took over a second, counting its wait for the cut and for the last service. Of 5,248 runs 25 did.
 
 | Seconds | Such runs | What held them up |
