@@ -48,6 +48,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A leader's modes, and what holds up a version](the-leaders-modes.md)
 - [A journal of patches](a-journal-of-patches.md)
 - [Patches in columns](patches-in-columns.md)
+- [Half the bytes for an update](half-the-bytes.md)
 - [Lines that repeat](lines-that-repeat.md)
 - [What is left of an update's cost, and of a hot task's](after-the-journal.md)
 
@@ -60,6 +61,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Letting runs overlap](runs-in-tiers.md)
 - [What a stage waits for](what-a-stage-waits-for.md)
 - [Letting a partition start when its own senders are done](working-ahead.md)
+- [A shorter chain](a-shorter-chain.md)
 - [Announcing a run as it ends](announcing-a-run-as-it-ends.md)
 - [Moving a served space to tiers](gaining-tiers.md)
 - [Paced runs](paced-runs.md)
@@ -83,8 +85,11 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Moving work off a node that limps](a-node-that-limps.md)
 - [Leads and patience follow a machine's real speed](a-machines-real-speed.md)
 - [Leads that pile up](leads-that-pile-up.md)
+- [Leads that move by what they gain](leads-by-expected-time.md)
+- [Replicas that flee from robbed machines](replicas-that-flee.md)
 - [Followers that practise](followers-that-practise.md)
 - [A partial cut: detours for posts and calls](round-a-cut-link.md)
+- [Shortcuts past relays](shortcuts-past-relays.md)
 - [A link is up only while it delivers](a-link-must-deliver.md)
 - [A new life for a space whose partition has gone back](a-new-life.md)
 - [A leap past the lost map](a-leap-past-the-lost-map.md)
@@ -219,6 +224,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Following the top](following-the-top.md)
 - [Following only some partitions](following-some-partitions.md)
 - [What a lookup still costs](what-a-lookup-still-costs.md)
+- [The main job on a full machine](a-full-machine.md)
+- [Rows on demand](rows-on-demand.md)
 - [The cost of directions](the-cost-of-directions.md)
 - [Fresh without a run](fresh-without-a-run.md)
 - [Slow and new services](slow-and-new-services.md)

@@ -305,3 +305,55 @@ Since then [a lost region costs only its own lookups](lost-region.md), and [a la
 3. Do services and loaders still fit their heaps, now that [one account](one-account-for-a-service.md) bounds them?
 
 One machine lacks the memory. The run has the third one's machines, with nodes of 5 cores, since that is the last one without a collapse.
+
+## The fifth run
+
+5760c878, on `generated:2000000000:72` (1,988,360,583 edges), with the third run's machines (AMD family 25). A node that was drawn by lot died at 210 s, and another joined at 410. With the trial below it cost 355 core-hours.
+**It kept the limits on freshness and acknowledgements, narrowly, and missed the lookups'.** No request failed, and all 1,646 checked answers were exact, 18 of them across the country.
+
+The build had [early reports](a-shorter-chain.md), [replicas that flee](replicas-that-flee.md) and [rows on demand](rows-on-demand.md), but neither [compression](half-the-bytes.md) nor [the new rule for leads](leads-by-expected-time.md).
+**Its hosts were the quietest so far.** They took 5% of the nodes' time, 6% of the services' and 8% of the drivers', against 11, 13 and 12% in the third run. 0.7.0 did not run on them, so the build's own share of the gain is not known.
+
+| Phase | Machines | Half | 90% | Last | The third run's last | Computing | Sending | Disk | Waiting: a core | its input | others | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Until the run is cut | | | | 72 | 120 | | | | | | 100% | |
+| The door | 2 | 7 | 28 | 28 | 48 | 18% | 28% | 2% | 3% | 12% | 38% | Its commit of 0.9 MB 42%, more work 38% |
+| Levels 0 to 5 | 43 | 41 | 61 | 98 | 151 | 42% | 7% | 1% | 9% | 8% | 33% | Busy cores 37%, more work 32% |
+| Level 6 | 30 | -33 | -5 | 24 | 41 | 3% | 5% | 1% | 2% | 0% | 89% | More work 39%, slower tasks 32% |
+| Level 7 | 17 | -34 | 4 | 26 | 44 | 5% | 5% | 0% | 2% | 0% | 87% | More work 43%, slower tasks 34% |
+| Level 8 | 10 | -34 | 12 | 37 | 68 | 11% | 6% | 1% | 4% | 1% | 77% | More work 69% |
+| Level 9 | 5 | -8 | 33 | 33 | 55 | 21% | 5% | 1% | 6% | 0% | 67% | Slower tasks 55%, more work 34% |
+| Level 10 | 2 | 5 | 38 | 38 | 52 | 47% | 8% | 1% | 11% | 0% | 32% | Slower tasks 57%, more work 34% |
+| Level 11 | 2 | -47 | 50 | 50 | 41 | 34% | 5% | 1% | 10% | 1% | 48% | One of them has the root. |
+| Reports, and lines for a tier | | | | 29 | 32 | | | | | | | |
+| Services show the run | 51 | 26 | 34 | 65 | 104 | | | | | | | Stolen time 46% |
+| **Freshness, the mean** | | | | **500** | **756** | | | | | | | **The limit is about 55,** for 3.8 core-seconds, counted as in the first table. |
+
+| Single requests | Typical | Slowest 1% | Worst | Target | The slowest 1% |
+|---|--:|--:|--:|--:|---|
+| Freshness | 496 | 979 | 1,925 | 1,000 | Their runs took 842 ms in place of 363. Many came while the dead node's replicas were rebuilt, and after the join. |
+| Acknowledgements | 29 | 98 | 762 | 100 | Not traced. |
+| Lookups between pairs | 6.6 | **44** | 1,172 | 20 | 70% came from a driver whose machine was losing a fifth. It was 17 for the 55% that met none of the table's hindrances. |
+
+A bare packet to an idle machine had a p99 of 29 ms from the drivers, 21 from the services and 19 from the nodes. So no service could have kept the lookups' limit here.
+
+### What stands in the way
+
+1. **The chain computes.** The longest shares of its eight stages add up to 254 ms, on nodes that are 38% busy. Two subtrees were last in 44% of the runs, and the root is one partition.
+2. **Rebuilding a replica** pauses its receiver for 200 to 320 ms. Eleven of the 25 runs that took over a second fell into that spell.
+3. **The margins are 2%.** On hosts that steal a tenth, expect a miss.
+
+Services took 128 cores and fitted their heaps. The load took 545 s, against 669. After the last second the first driver spent 97 s taking in the others' rows on one thread, while all machines idled.
+
+### A region that is paused
+
+The same services then took the same load again, with no answer checked, and the three of one region were paused from second 21 to 61. **The collapse is not cured at this size.**
+
+| Seconds | Runs | The other 48 services | A node's output in MB/s, mean and most |
+|---|---|---|---|
+| 0 to 21 | 340 ms | Fresh | 10, 38 |
+| 22 to 31 | **None ended** | All fetched the lost region's rows at once, at up to 67 MB/s each | 11 to 18, 146 |
+| 35 to 61 | 350 ms | Fresh, with lookups' p99 at 35 to 60 ms. Some in the regions beside it got 429. | 14, 47 |
+| 61 to 110 | 700 to 1,700 ms | **All fell 10 to 20 s behind within 20 s,** and refused traffic. They took in up to 160 MB/s. None had recovered when the load ended. | up to 62, 140 |
+
+The wrong guess in [the first cure](lost-region.md) was that a service's own link is what fills. Its trials throttled just that, with four services. With 51, what fills is the few nodes that all of them ask at once.

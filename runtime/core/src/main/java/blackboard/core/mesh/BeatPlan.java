@@ -58,7 +58,7 @@ final class BeatPlan {
     sinceBeatMillis += millis;
     sinceUrgedMillis += millis;
     // A tick that has just become longer must not break the last promise.
-    long waitedMillis = sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
+    long waitedMillis = (long) sinceBeatMillis + Math.max(0, rhythm.beatMillis() - millis);
     if (rhythm.beatsOnDemand()) {
       // Ticks are all a little late, which adds up over a long promise.
       long clockMillis = (links.nanos() - beatNanos) / 1_000_000;
