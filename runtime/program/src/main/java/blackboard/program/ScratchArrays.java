@@ -93,24 +93,16 @@ public final class ScratchArrays {
     if (lent.isEmpty()) {
       return;
     }
-    makeRoomForLent();
+    if (freeInts + lentInts > MOST_KEPT_INTS) {
+      freeByLength.forEach(List::clear);
+      freeInts = 0;
+    }
     for (int[] array : lent.reversed()) {
       free(array.length).add(array);
     }
     lent.clear();
     freeInts += lentInts;
     lentInts = 0;
-  }
-
-  /** The longest go first: few tasks want them, and each frees the room of many. */
-  private void makeRoomForLent() {
-    for (int i = freeByLength.size() - 1; freeInts + lentInts > MOST_KEPT_INTS; ) {
-      if (freeByLength.get(i).isEmpty()) {
-        i--;
-      } else {
-        freeInts -= freeByLength.get(i).removeFirst().length;
-      }
-    }
   }
 
   private List<int[]> free(int length) {
