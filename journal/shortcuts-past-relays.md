@@ -25,6 +25,8 @@ The first rule asked for three uses in 8 s. Pairs with sparse traffic then staye
 ## What else it showed
 
 - When one relay limped and the link to the other was not open yet, a post waited for that handshake. Now any open relay comes first.
+- On 320 real nodes, tuples waited 0.3 to 1.1 s just after five had joined. The likely cause is that a newcomer was a relay before it had links to the nodes beyond it. A link's first 30 s now count against its relay.
+- The first bound was 320 links. A coordinator's 255 children and 62 relays had already reached that, so it follows the heap now.
 - A shortcut is one more link that can be cut. The search for a detour tried a node's 62 neighbours three at a time, though only the two relays are sure to have links to both ends. It now asks those first.
 
 ## Measured
@@ -40,3 +42,14 @@ In the simulator, with no cost for a handshake's computing:
 | The same, with half of the nodes that hold nothing stopped for 40 ms at a time, three tenths of the time | 219 / 395 | 206 / 345 |
 
 The last two rows had the first rule.
+
+`tools/noisy.py` ran 16 real nodes on four cores, with relays from nine nodes on, and runs of five stages over five partitions. Six nodes were then stopped 60% of the time, for 40 ms on average. Each group kept its leader and one follower.
+The builds took turns, and other work slowed the machine during the third pair. Cells are a run's p50 / p90 in ms. This build has [quiet links](quiet-links.md) too.
+
+| | 0.7.0, calm | Robbed | Shortcuts, calm | Robbed |
+|---|--:|--:|--:|--:|
+| First | 118 / 129 | **203 / 363** | 103 / 119 | **95 / 105** |
+| Second | 102 / 128 | **123 / 270** | 118 / 135 | **104 / 126** |
+| Third | 159 / 215 | **272 / 408** | 194 / 267 | **214 / 254** |
+
+A cluster with eight nodes of each build worked, and gained nothing before its upgrade was finalized: 166 / 214, and then 243 / 367.
