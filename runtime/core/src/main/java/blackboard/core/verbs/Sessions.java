@@ -112,9 +112,10 @@ final class Sessions {
     }
     Input stored = read(store, id.session(), id.sequence());
     if (stored != null) {
-      // No reply is empty. It is another session's pin, which only a made-up id can meet.
-      if (stored.remaining() == 0) throw Refusal.invalid("the request's id is taken");
-      return new Earlier.Replied(stored.raw(stored.remaining()));
+      byte[] reply = stored.raw(stored.remaining());
+      // Pins and other rows that are kept here are no replies. Only a made-up id can meet one.
+      if (decoded(reply) == null) throw Refusal.invalid("the request's id is taken");
+      return new Earlier.Replied(reply);
     }
     ReplyLog.Entry logged = replyLog.find(id);
     if (logged != null) {
@@ -302,6 +303,14 @@ final class Sessions {
     return change instanceof Request.Remember use
         && use.passTo() == context.partition
         && holdsUse(reply, FirstUse::hasNoPlace);
+  }
+
+  private static @Nullable Reply decoded(byte[] reply) {
+    try {
+      return Outgoing.REPLIES.decode(reply);
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   private static boolean holdsUse(byte[] reply, Predicate<FirstUse> test) {
