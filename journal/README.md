@@ -49,6 +49,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A journal of patches](a-journal-of-patches.md)
 - [Patches in columns](patches-in-columns.md)
 - [Half the bytes for an update](half-the-bytes.md)
+- [Small calls since 0.6.0](small-calls-since-0.6.md)
 - [Lines that repeat](lines-that-repeat.md)
 - [What is left of an update's cost, and of a hot task's](after-the-journal.md)
 
