@@ -72,6 +72,13 @@ class LiveReportsTest {
                 "from_trip_id,to_trip_id,transfer_type",
                 "one,two,4",
                 "two,three,4")
+            .add("stops.txt", "N,N,56,13", "O,O,56.1,13", "P,P,56.2,13")
+            .add("trips.txt", "slow,daily,stays")
+            .add(
+                "stop_times.txt",
+                "stays,8:00:00,8:00:00,N,1",
+                "stays,8:10:00,8:20:00,O,2",
+                "stays,8:30:00,8:30:00,P,3")
             .add("trips.txt", "slow,daily,loop", "slow,daily,often", "slow,daily,night")
             .add(
                 "stop_times.txt",
@@ -208,6 +215,12 @@ class LiveReportsTest {
     assertThat(rides("K", "L")).containsExactly("two 08:13-08:21");
     post(true);
     assertThat(rides("K", "L")).containsExactly("two 08:12-08:20");
+  }
+
+  @Test
+  void aBusCatchesUpByAShorterStayAndNotByAHopInNoTime() {
+    accept(entity("x", "stays", SCHEDULED, "", late(1, 10), late(2, 0).clearArrival()));
+    assertThat(rides("N", "O")).containsExactly("stays 08:10-08:15");
   }
 
   @Test

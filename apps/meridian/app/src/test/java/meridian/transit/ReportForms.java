@@ -6,7 +6,9 @@ import com.google.transit.realtime.GtfsRealtime.TripDescriptor;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeEvent;
 import com.google.transit.realtime.GtfsRealtime.TripUpdate.StopTimeUpdate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import meridian.transit.Vehicles.Halt;
@@ -59,11 +61,15 @@ public final class ReportForms {
     }
   }
 
-  /** Takes a report on a few calls, which implies the rest unless the vehicle is very fast. */
-  void restateDelays(TripUpdate.Builder update, List<Halt> plan, List<Halt> real) {
+  /**
+   * Takes a report on a few calls, which implies the rest unless the vehicle is very fast. Returns
+   * the halts that the report means in the end.
+   */
+  List<Halt> restateDelays(TripUpdate.Builder update, List<Halt> plan, List<Halt> real) {
     boolean isImplied =
         IntStream.range(1, plan.size()).allMatch(i -> hop(real, i) >= hop(plan, i) / 2);
-    if (isImplied && random.nextBoolean()) return;
+    Optional<List<Halt>> sparse = withPossibleHops(update, plan, real);
+    if (sparse.isPresent() && random.nextBoolean()) return sparse.get();
     boolean byStop = random.nextBoolean();
     boolean byTime = random.nextBoolean();
     boolean omitsSteady = isImplied && random.nextBoolean();
@@ -91,6 +97,44 @@ public final class ReportForms {
         call.getDepartureBuilder().setDelay(delay);
       }
     }
+    return real;
+  }
+
+  /**
+   * Moves the times that are not stated, until each hop takes half of its planned time.
+   * Empty if the stated ones leave no room for that, since the manual then promises no times.
+   */
+  private static Optional<List<Halt>> withPossibleHops(
+      TripUpdate.Builder update, List<Halt> plan, List<Halt> real) {
+    var halts = new ArrayList<>(real);
+    long latest = Long.MAX_VALUE;
+    boolean isNextStated = false;
+    var isOnlyLeaving = new boolean[plan.size()];
+    for (int i = plan.size() - 1; i >= 0; i--) {
+      int sequence = RandomTimetable.sequence(i);
+      StopTimeUpdate call =
+          update.getStopTimeUpdateList().stream()
+              .filter(it -> it.getStopSequence() == sequence)
+              .findAny()
+              .orElse(StopTimeUpdate.getDefaultInstance());
+      Halt halt = real.get(i);
+      long departure = call.hasDeparture() ? halt.departure() : Math.min(halt.departure(), latest);
+      long arrival = Math.min(halt.arrival(), departure);
+      if ((departure > latest && !isNextStated) || (call.hasArrival() && arrival < halt.arrival())) {
+        return Optional.empty();
+      }
+      halts.set(i, new Halt(halt.stop(), arrival, departure, halt.boards(), halt.alights()));
+      if (i > 0) latest = (call.hasDeparture() ? departure : arrival) - hop(plan, i) / 2;
+      isNextStated = call.hasArrival();
+      isOnlyLeaving[i] = call.hasDeparture();
+    }
+    for (int i = 1; i < plan.size(); i++) {
+      if (!isOnlyLeaving[i]) continue;
+      Halt it = halts.get(i);
+      long arrival = Math.max(it.arrival(), halts.get(i - 1).departure() + hop(plan, i) / 2);
+      halts.set(i, new Halt(it.stop(), arrival, it.departure(), it.boards(), it.alights()));
+    }
+    return Optional.of(halts);
   }
 
   private static long hop(List<Halt> halts, int to) {

@@ -187,8 +187,7 @@ public final class Vehicles {
             old.halts().stream().map(it -> late(it, it.stop(), 420, true)).toList());
       }
       default -> {
-        List<Halt> halts = delayed(old, update);
-        forms.restateDelays(update, old.halts(), halts);
+        List<Halt> halts = forms.restateDelays(update, old.halts(), delayed(old, update));
         yield new Vehicle(old.key(), old.id(), old.route(), old.trip(), halts);
       }
     };

@@ -70,6 +70,11 @@ final class Forecast {
         long ahead = given == needed ? left : left * given / needed;
         times[i] = (int) Math.min(times[i], times[event] - ahead);
       }
+      if (event % 2 == 1 && event > 1 && last < event - 1) {
+        // The room for the last hop was counted up to this departure, so the stay gives way.
+        int soonest = times[event - 2] + leastAfter(event - 2, plan);
+        times[event - 1] = Math.max(times[event - 1], Math.min(soonest, times[event]));
+      }
       last = event;
     }
     for (int event = 1; event < times.length; event++) {
