@@ -249,3 +249,42 @@ Five readers, all models that had written none of the changes, read the differen
 | `TransitTest.reportsMayEndADelay…` | It is now `reportsMayLackData…`. `NO_DATA` keeps a delay, and an early bus leaves the stop before earlier, so two expected times changed. | As strict. |
 | `Vehicles`, with `ReportForms` | It restates the same truths in random forms. A vehicle that makes a hop in under half its planned time now states both ends, since the old sparse form fails under the new rule. | **Not as strict.** The sparse form is valid. It should stay, with the rule of half a hop in the expected times. |
 | `PausesOnlyDelayTest` | One of its programs has a third flag, which the earlier case leaves off. | Not yet read. |
+
+## A sixth reader
+
+This model wrote none of the changes. It read every line of a test, checker or excuse that had changed since "Record the scripts and fresh seeds after the fixes", and each deleted script beside its successor. It ran only the tests that it changed itself.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Six tests that bound an entry's size | They measure its plain length. | As strict. The compressed length would have excused an entry that is too large. |
+| `StorageFuzzTest`, `LevelAudit`, `ExpiringHolds`, `BusyLeadsTest`, `DatedStatesTest`, `PausesOnlyDelayTest`, `MapPageTest` | More forms, paces and cases. The old expectations stand. | Stricter. |
+| `MirrorsAcrossUpgradesTest`, and the known issues that became ordinary tests | They expect the mended result. | As strict. |
+| `ArchitectTest` | One row has the new layout of a wide space. | As strict: it is still exact. |
+| `IdleBeatsTest` | Its links run at level 8, where they fall quiet. | **Slightly weaker:** a silent peer was no longer tried before finalize. That case is back. |
+| `JoinedRowsTest` | Its writes wait behind a program whose rules change no row, since the others now wait for their run. | Sound, with the same assertions. But nothing held a write behind a paused rule any more, as the deleted script did. `OlderWritersTest` now does. |
+| `RoadsByPlaceTest`, `RoadModel` | A row for a road between two maps is accepted, and is never repeated under a key. | Stricter on the truck at the switch. **The missing repeats hide a bug,** which a `knownIssue…` case asserts. |
+| `Vehicles` | A late vehicle delays its next trips. | As strict. The rule is the manual's. |
+| `LiveReportsTest` | It empties its feed by a dataset without a timestamp. | Sound, since an older dataset is now rejected. |
+| The audit's `diary` | Its last restore asks for a second after the last point, and not for now. | Stricter, since that instant bounds what the copy may hold. Nobody has run it. |
+| `lagging-region-refuses-stale` | The mended case became its control, and the pause of the other grew. | Sound. `MirrorRecoveryTest` has the mended case too. |
+| All others | They follow new signatures, or add cases. | Unchanged. |
+
+Eighteen scripts of mended bugs went, and each has an ordinary test. Four of those show less than their scripts did.
+
+| Script | What its test leaves out |
+|---|---|
+| `refused-write-stops-kafka-in` | It showed only that a batch refuses the record. The mishap `forbidden_record` now has the connector set it aside and go on. |
+| `shorter-expiry-stops-space` | It bounds the bytes that the deploy reads, and not the time without writes. |
+| `copied-table-parks-task` | It checks the rewritten code's shape, and not a task's time. |
+| `dropped-token-promotes-standby` | It shuts the token out of a restore that fails, and starts no standby. |
+
+It then went back to what the readers before it had called weaker.
+
+| Test | Now |
+|---|---|
+| `Vehicles`' sparse reports | They are back wherever the stated times leave each hop its half, and the model works out the other times. **That found [a bug](bugs/stay-shortens-hop.md) at once.** Where they leave less, the manual promises no times, and the report still states all. |
+| `SharedFeedTest` | A second test kills each of the car's loaders at its switch, so the random steps meet an unsettled one again. |
+| `MapsHeapTest` | It has the script's million edges, and its comparison with the live heap. |
+| `KeptFieldsTest`'s deleted case | `UnansweredRollbackTest` has it, at both levels. It needs no fixture, since the simulator can store a rollback without an answer. |
+| `restore --paused` at level 7 | `PausesOnlyDelayTest` holds 40 random programs to what the manual promises there. Its first try demanded level 8's promise, and failed, as the manual says it would. |
+| `Checkers.mayExpire` | Unchanged. The trace has only logical times, and every random row that has a time is due before the end, so a test for that would excuse just as much. Rows without a time get no excuse, and `ExpiringHolds` catches an early expiry. |

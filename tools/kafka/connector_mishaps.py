@@ -46,6 +46,18 @@ def older_record(rig: Rig) -> None:
     reader.stop(signal.SIGTERM)
 
 
+def forbidden_record(rig: Rig) -> None:
+    orders = Orders(rig, "refunds")
+    refund = {"key": 10, "cents": -1}
+    bills = [{"key": it, "cents": 1} for it in range(20)]
+    orders.produce([*bills[:10], refund, *bills[10:]])
+    reader = orders.connector("in", "Bill")
+    orders.await_count(reader, 20, "Bill")
+    rig.require_set_aside(orders.name, {json.dumps(refund): "no refunds"})
+    reader.stop(signal.SIGTERM)
+    require(orders.count("Bill") == 20, "the forbidden record was stored")
+
+
 def deleted_rejects(rig: Rig) -> None:
     orders = Orders(rig, "rejects")
     reader = orders.connector()

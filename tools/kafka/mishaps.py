@@ -54,6 +54,7 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.deleted_rejects,
     connector_mishaps.deploy,
     connector_mishaps.older_record,
+    connector_mishaps.forbidden_record,
     connector_mishaps.restore,
     connector_mishaps.resumed_restore,
     connector_mishaps.restored_start,

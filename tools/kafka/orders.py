@@ -13,6 +13,7 @@ import blackboard.api.*;
 public class Orders implements Program {
   record Order(long key, long number%(more)s) {}
   record Offer(long key, long number%(more)s) {}
+  record Bill(long key, long cents) {}
   record Load(long kilos%(more)s) {}
   record Van(long key, Load load) {}
   record Pair(java.util.Set<Long> ends) {}
@@ -22,6 +23,7 @@ public class Orders implements Program {
   public void define(Rules rules) {
     var keys = rules.hashed(Long.class);
     rules.bag(Order.class, keys, Order::key);
+    rules.bag(Bill.class, keys, Bill::key).refuseWrites(it -> it.cents() < 0, "no refunds");
     rules.table(Offer.class, keys, Offer::key);
     rules.table(Van.class, keys, Van::key);
     rules.rule("shred", rules.bag(Paper.class, keys, Paper::key)).fire((paper, out) -> {});

@@ -112,6 +112,13 @@ class IdleBeatsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450})
+  void alsoBeforeFinalize(int idleMillis) {
+    level = FormatLevel.FLOOR;
+    aPeerThatIsSentAFrameIsSoonDoubtedOnlyIfItIsSilent(idleMillis);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "false, 1024, 0, 1050",
     "false, 1024, 60, 1850",

@@ -158,6 +158,36 @@ class OlderWritersTest {
     assertThat(script.await(newer.parked(9)).tasks()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(Pace.class)
+  void suchAWriteIsNotConfirmedBehindARuleThatWillSpoilIt(Pace pace) {
+    Script script = new Script(3, 4, new Open(pace));
+    AsyncSpace newer = script.deploy(new Bounded(pace));
+    script.await(newer.write(new Limit(1, 9, 0)));
+    script.finish();
+    pauseChanges(script, true);
+    script.await(newer.write(new Change(1, 8)));
+    script.runFor(SECONDS);
+    var write = script.space.write(new Open.Limit(1, 5));
+    script.runFor(SECONDS);
+    assertThat(write).isNotDone();
+
+    pauseChanges(script, false);
+    assertThat(Depot.failureOf(script, write)).hasMessageContaining("high is too low");
+    assertThat(script.await(newer.readAll(Match.of(Limit.class))))
+        .containsExactly(new Limit(1, 9, 8));
+    assertThat(script.await(newer.parked(9)).tasks()).isEmpty();
+  }
+
+  private static void pauseChanges(Script script, boolean isPaused) {
+    var spec = script.cluster.map().orElseThrow().space(script.spec.id()).orElseThrow().spec();
+    script.await(
+        script
+            .clients
+            .pause(spec, "change", isPaused)
+            .thenCompose(script.clients.operator()::awaitRevision));
+  }
+
   @Test
   void anArrivalThatWouldReplaceThemIsParked() {
     Script script = withATip(Home.MERGED_BAG);

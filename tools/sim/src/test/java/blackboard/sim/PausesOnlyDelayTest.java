@@ -186,6 +186,37 @@ class PausesOnlyDelayTest {
             program.outcome(Stream.concat(first.stream(), later.stream()).toList()));
   }
 
+  /** In runs only its timed rules are then paused. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void beforeFinalizeAPausedCopyCanBeReadAndEndsLikeAnyOther(int seed) {
+    var random = new Random(seed * 104_729L);
+    Rivals program = Rivals.draw(random);
+    script = new Script(3, 2, new Rivals(program.inRuns(), false, List.of()), FormatLevel.FLOOR);
+    List<Job> jobs = jobs(random, 0);
+    script.await(script.space.write(jobs));
+    for (Job _ : jobs) {
+      script.await(script.space.lease(Match.of(Job.class), 1, Duration.ofHours(1), Duration.ZERO));
+    }
+    var _ = script.deploy(new Rivals(program.inRuns(), false, program.all()));
+    List<String> running =
+        program.all().stream()
+            .filter(it -> program.inRuns() && it.waitSeconds() == 0)
+            .map(Rival::name)
+            .toList();
+
+    AsyncSpace copy = pausedCopy("test", "copy", 1 + random.nextInt(4));
+    script.runFor(30 * SECONDS);
+    script.leader(new Group(copy.spec().id(), 0)).kill();
+    assertThat(all(copy, Done.class))
+        .containsExactlyInAnyOrderElementsOf(
+            program.outcome(jobs).stream().filter(it -> running.contains(it.by())).toList());
+
+    assertThat(resumeAll(copy).pausedRules()).isEmpty();
+    script.runFor(30 * SECONDS);
+    assertThat(all(copy, Done.class)).containsExactlyInAnyOrderElementsOf(program.outcome(jobs));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPausedCopyLeasesNothingUntilItIsResumed(boolean inRuns) {

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import static meridian.service.LiveHeap.histogram;
+import static meridian.service.LiveHeap.liveBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Blackboard;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a service holds for its maps, beside their rows. */
 @Timeout(600)
 class MapsHeapTest {
+  private static final long NOISE_BYTES = 1 << 20;
+
   @TempDir Path folder;
 
   @Test
@@ -53,24 +57,34 @@ class MapsHeapTest {
   @Test
   void theCacheCountsTheIndexesThatSearchesByPositionMake() throws IOException {
     try (var shell = new Shell(folder, 1)) {
-      shell.succeed("generate --out . --edges 100000");
+      shell.succeed("generate --out . --edges 1000000");
       shell.succeed("load --cluster c graph.gr --coords graph.co --partitions 2");
-      Shell.Served service = shell.serve("--threads 2", "-Xmx256m");
+      Shell.Served service = shell.serve("--threads 2 --warm-up 0", "-Xmx768m");
       var client = new ServiceClient(service.url(), Optional.empty());
-      double before = RegionsTest.metric(service.url(), "meridian_cache_bytes");
-      List<String[]> vertices =
+      List<String> vertices =
           Files.readAllLines(folder.resolve("graph.co")).stream()
               .filter(line -> line.startsWith("v"))
-              .map(line -> line.split(" "))
               .toList();
-      for (int i = 0; i < vertices.size(); i += 100) {
-        String[] at = vertices.get(i);
-        String place = Double.parseDouble(at[2]) / 1e6 + "," + Double.parseDouble(at[3]) / 1e6;
-        client.get("/v1/route?from=" + place + "&to=" + place);
-      }
+      search(client, vertices.getFirst());
+      long liveBefore = liveBytes(histogram(service));
+      long countedBefore = countedBytes(service);
+      for (int i = 0; i < vertices.size(); i += 400) search(client, vertices.get(i));
+
+      long held = liveBytes(histogram(service)) - liveBefore;
+      long counted = countedBytes(service) - countedBefore;
       // A segment takes eight bytes, most have an edge each way, and not all cells are searched.
-      assertThat(RegionsTest.metric(service.url(), "meridian_cache_bytes") - before)
-          .isBetween(200_000.0, 1_500_000.0);
+      assertThat(counted).isBetween(1_200_000L, 6_000_000L);
+      assertThat(held).isLessThanOrEqualTo(NOISE_BYTES + 2 * counted);
     }
+  }
+
+  private static long countedBytes(Shell.Served service) throws IOException {
+    return (long) RegionsTest.metric(service.url(), "meridian_cache_bytes");
+  }
+
+  private static void search(ServiceClient client, String vertex) {
+    String[] at = vertex.split(" ", -1);
+    String place = Double.parseDouble(at[2]) / 1e6 + "," + Double.parseDouble(at[3]) / 1e6;
+    client.get("/v1/route?from=" + place + "&to=" + place);
   }
 }

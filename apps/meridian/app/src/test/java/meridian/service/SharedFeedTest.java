@@ -65,6 +65,7 @@ class SharedFeedTest {
   private final List<Service> services = new ArrayList<>();
   private Random random = new Random(0);
   private int millisAtTen;
+  private boolean loadersDie;
 
   @AfterEach
   void stop() {
@@ -100,6 +101,14 @@ class SharedFeedTest {
     }
   }
 
+  /** Their rows, repeats and late copies then meet a switch that nobody has settled yet. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoIfTheCarsLoadersDieAtTheirSwitches(int seed) throws Exception {
+    loadersDie = true;
+    everyProfileHasJustWhatTheFeedHasSaid(seed);
+  }
+
   private void check(int step) {
     for (String profile : maps.keySet()) {
       assertThat(listed(profile)).as("%s in step %d", profile, step).isEqualTo(modelled(profile));
@@ -127,17 +136,22 @@ class SharedFeedTest {
             .collect(Collectors.toSet());
     Set<Integer> had = maps.getOrDefault(profile, Set.of());
     maps.put(profile, has);
-    if (profile.equals("car")) {
+    if (!profile.equals("car")) {
+      rig.load(FILES.get(profile), map.write(folder), partitions, _ -> {});
+      return;
+    }
+    if (loadersDie && !services.isEmpty()) {
+      rig.releaseAndDieAtTheSwitch(map.read(folder));
+      race();
+    } else {
       rig.loader(
               partitions,
               step -> {
                 if (step.contains("is served from")) race();
               })
           .load(map.read(folder), List.of(), true);
-      roads.keySet().removeIf(it -> had.contains(it) && !isKnown(it));
-    } else {
-      rig.load(FILES.get(profile), map.write(folder), partitions, _ -> {});
     }
+    roads.keySet().removeIf(it -> had.contains(it) && !isKnown(it));
   }
 
   /** The loader has not yet begun to move side roads, and this one's parts will also come again. */

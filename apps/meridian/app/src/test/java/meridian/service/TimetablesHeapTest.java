@@ -1,6 +1,7 @@
 package meridian.service;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static meridian.service.LiveHeap.histogram;
+import static meridian.service.LiveHeap.liveBytes;
 import static meridian.service.TransitClient.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -55,19 +56,6 @@ class TimetablesHeapTest {
     return ok(new TransitClient(service.url()).get(target + WHEN))
         .at("/journeys/0/departure")
         .asString();
-  }
-
-  private static String histogram(Shell.Served service) throws IOException {
-    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    Process counting =
-        new ProcessBuilder(jcmd, "" + service.process().pid(), "GC.class_histogram").start();
-    String text = new String(counting.getInputStream().readAllBytes(), UTF_8).strip();
-    assertThat(counting.onExit().join().exitValue()).as(text).isZero();
-    return text;
-  }
-
-  private static long liveBytes(String histogram) {
-    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   /** Without requests, whose charges may outlast their replies for a moment. */

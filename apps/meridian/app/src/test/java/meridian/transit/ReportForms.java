@@ -101,8 +101,8 @@ public final class ReportForms {
   }
 
   /**
-   * Moves the times that are not stated, until each hop takes half of its planned time.
-   * Empty if the stated ones leave no room for that, since the manual then promises no times.
+   * Moves the times that are not stated, until each hop takes half of its planned time. Empty if
+   * the stated ones leave no room for that, since the manual then promises no times.
    */
   private static Optional<List<Halt>> withPossibleHops(
       TripUpdate.Builder update, List<Halt> plan, List<Halt> real) {
@@ -120,7 +120,8 @@ public final class ReportForms {
       Halt halt = real.get(i);
       long departure = call.hasDeparture() ? halt.departure() : Math.min(halt.departure(), latest);
       long arrival = Math.min(halt.arrival(), departure);
-      if ((departure > latest && !isNextStated) || (call.hasArrival() && arrival < halt.arrival())) {
+      if ((departure > latest && !isNextStated)
+          || (call.hasArrival() && arrival < halt.arrival())) {
         return Optional.empty();
       }
       halts.set(i, new Halt(halt.stop(), arrival, departure, halt.boards(), halt.alights()));
