@@ -118,6 +118,13 @@ Three nodes on four shared cores took 60,000 updates a second, with the rest swi
 
 Those bytes matter where three nodes share a disk, and not among many. So the rest is now 4 ms only where the first tier has at most a 24th of the partitions.
 
+## Would a mistake in the seal's check be noticed?
+
+A reviewer found none, and then planted some. One that let any accepted chunk stand for all passed 150 seeds of the focus `ahead`, though `WorkingAheadTest` caught it.
+Two that ignored a channel's count, or its receiver, passed that class too. `ReportsBeforeSealsTest` now catches each.
+
+Reports in tiers pass through a parent only above 256 partitions, which no campaign has. With the tree's fan-out cut to two for the trial, 150 seeds of `ahead` passed on 10 to 19 partitions.
+
 ## Not built
 
 | Idea | Why not |
