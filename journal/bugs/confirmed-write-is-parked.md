@@ -17,6 +17,6 @@ Only the writes that can fail wait: rules use the table, and the record has a co
 
 **Test.** `OlderWritersTest.inRunsAWriteThatLeavesAFieldOut...`, with and without tiers, and for connectors.
 
-**Cost.** Those writes take up to a run longer, and so do the same client's later writes to that partition. They are refused as busy while a run is held up.
+**Cost.** Those writes take up to a run longer, and so do the same client's later writes to that partition, which [stopped other callers](older-write-waits-and-stops-others.md). They are refused as busy while a run is held up.
 
 **Left.** A deploy between the confirmation and the run can bring the rule or the check. `JoinedRowsTest` now gets its parked writes that way.

@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Program;
+import blackboard.wire.codec.PlainRecords;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Tuple;
 import java.util.BitSet;
@@ -200,6 +201,29 @@ public final class Schema {
   /** None unless the type, declared or not, has gained fields since it began. */
   public @Nullable AddedFields addedFields(int type) {
     return type >= 0 && type < addedFields.length ? addedFields[type] : null;
+  }
+
+  /**
+   * Whether a task could change a row so that one of these, which lacks a field, no longer fits.
+   */
+  public boolean rulesMaySpoil(List<Tuple> written) {
+    if (!inRuns()) return false;
+    int safeType = -1;
+    for (Tuple tuple : written) {
+      AddedFields added = addedFields(tuple.type());
+      if (added == null || tuple.type() == safeType || added.isWhole(tuple.bytes())) continue;
+      TupleType type = type(tuple.type());
+      if (type != null
+          && !type.isBag()
+          && (added.hasExtensions() || !PlainRecords.arePlain(type.recordClass()))
+          && rules().stream()
+              .flatMap(it -> it.inputs().stream())
+              .anyMatch(it -> it.type().equals(type))) {
+        return true;
+      }
+      safeType = tuple.type();
+    }
+    return false;
   }
 
   public @Nullable TupleType type(String name) {

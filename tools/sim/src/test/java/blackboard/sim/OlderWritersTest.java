@@ -9,12 +9,14 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.streams.Appender;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer that does not know what a nested record has gained never erases it by accident. */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
@@ -82,13 +84,14 @@ class OlderWritersTest {
 
   enum Pace {
     RUNS,
+    HASHED_RUNS,
     TIERS,
     TIERS_IN_ANY_ORDER;
 
     Keys<Long> keys(Rules rules) {
-      if (this == RUNS) {
+      if (this == RUNS || this == HASHED_RUNS) {
         rules.inRuns();
-        return rules.ranged(4);
+        return this == RUNS ? rules.ranged(4) : rules.hashed(Long.class);
       }
       var tiers = rules.inTiers(1, 1);
       if (this == TIERS_IN_ANY_ORDER) tiers.inAnyOrder();
@@ -186,6 +189,86 @@ class OlderWritersTest {
             .clients
             .pause(spec, "change", isPaused)
             .thenCompose(script.clients.operator()::awaitRevision));
+  }
+
+  /** A space whose run does not end. Its client has the newer program, as a node's has. */
+  private static AsyncSpace heldUp(Script script) {
+    AsyncSpace newer = script.deploy(new Bounded(Pace.HASHED_RUNS));
+    script.await(newer.write(new Limit(0, 9, 0)));
+    pauseChanges(script, true);
+    script.await(newer.write(new Change(0, 0)));
+    script.runFor(SECONDS);
+    return newer;
+  }
+
+  @Test
+  void aWriteThatWaitsForItsRunHoldsUpOnlyItsOwnKey() {
+    Script script = new Script(3, 1, new Open(Pace.HASHED_RUNS));
+    AsyncSpace space = heldUp(script);
+    var held = space.write(new Open.Limit(1, 5));
+    var behind = space.write(new Limit(1, 7, 6), new Limit(2, 1, 1));
+    var behindThat = space.write(new Limit(2, 2, 2));
+    var free =
+        List.of(
+            space.write(new Limit(3, 3, 3)),
+            space.remove(Match.of(Limit.class).at(3L), 0),
+            space.write(new Limit(4, 4, 4)));
+    script.runFor(SECONDS);
+    assertThat(free).allMatch(it -> it.isDone() && !it.isCompletedExceptionally());
+    assertThat(List.of(held, behind, behindThat)).noneMatch(CompletableFuture::isDone);
+    pauseChanges(script, false);
+    List.of(held, behind, behindThat).forEach(script::await);
+    assertThat(script.readAll(Limit.class))
+        .containsExactlyInAnyOrder(
+            new Limit(0, 9, 0), new Limit(1, 7, 6), new Limit(2, 2, 2), new Limit(4, 4, 4));
+  }
+
+  @Test
+  void knownIssueAClientWithTheOlderProgramWaitsAtOtherKeysToo() {
+    Script script = new Script(3, 1, new Open(Pace.HASHED_RUNS));
+    var _ = heldUp(script);
+    var held = script.space.write(new Open.Limit(1, 5));
+    var other = script.space.remove(Match.of(Open.Limit.class).at(3L), 0);
+    script.runFor(SECONDS);
+    assertThat(List.of(held, other)).noneMatch(CompletableFuture::isDone);
+  }
+
+  /** Older and whole writes of rising values overlap, while the leader is cut off now and then. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void writesThatWaitForARunKeepTheOrderAtTheirKeys(int seed) {
+    Script script = new Script(3, 1, new Open(Pace.HASHED_RUNS));
+    AsyncSpace space = script.deploy(new Bounded(Pace.HASHED_RUNS));
+    var random = new Random(seed);
+    long[] confirmed = new long[12];
+    long value = 0;
+    for (int round = 0; round < 8; round++) {
+      var calls = new ArrayList<CompletableFuture<?>>();
+      Runnable heal = () -> {};
+      for (int i = 0; i < 30; i++) {
+        if (i == 15 && round % 2 == 1) heal = script.isolate(script.leader(script.partition(0)));
+        long high = ++value;
+        int[] ids = random.ints(1 + random.nextInt(2), 0, confirmed.length).toArray();
+        var rows = new ArrayList<Record>();
+        for (int id : ids) {
+          rows.add(random.nextInt(4) == 0 ? new Open.Limit(id, high) : new Limit(id, high, 0));
+        }
+        calls.add(
+            space
+                .write(rows)
+                .thenRun(() -> {
+                  for (int id : ids) confirmed[id] = Math.max(confirmed[id], high);
+                })
+                .exceptionally(_ -> null));
+        if (random.nextBoolean()) script.runFor(random.nextLong(SECONDS / 500));
+      }
+      script.runFor(random.nextLong(15 * SECONDS));
+      heal.run();
+      calls.forEach(script::await);
+      script.finish();
+      List<Limit> rows = script.readAll(Limit.class);
+      assertThat(rows).isNotEmpty().allMatch(row -> row.high >= confirmed[(int) row.id]);
+    }
   }
 
   @Test

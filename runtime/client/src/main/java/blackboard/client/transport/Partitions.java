@@ -61,6 +61,9 @@ public final class Partitions {
   /** The sequence numbers of changes that have not ended, by partition. */
   private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
 
+  /** The same for the changes that are made in order. */
+  private final Map<Integer, TreeSet<Long>> unsettledInOrder = new HashMap<>();
+
   /** The takes that each partition has yet to answer; an entry stays while its leader is pinged. */
   private final Map<Integer, Integer> openTakes = new HashMap<>();
 
@@ -309,15 +312,19 @@ public final class Partitions {
   }
 
   /**
-   * Makes a change once all earlier such changes to the partition have ended. One of those that
-   * ended as unknown cannot apply after it, since this says that the client is done with them.
+   * Makes a change that says that the client is done with all such changes to the partition before
+   * the oldest one under way. So one of those that ended as unknown cannot apply after it.
    */
   public CompletableFuture<Reply.Saved> changeInOrder(
       int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
     long sequence = ++lastSequence;
-    return sendChange(
-            partition, age -> id(orderedSession, sequence, sequence, age), change, timeoutMillis)
-        .thenApply(Reply.Saved.class::cast);
+    TreeSet<Long> open = unsettledInOrder.computeIfAbsent(partition, _ -> new TreeSet<>());
+    long doneBelow = open.isEmpty() ? sequence : open.first();
+    CompletableFuture<Reply> sent =
+        sendChange(
+            partition, age -> id(orderedSession, sequence, doneBelow, age), change, timeoutMillis);
+    open.add(sequence);
+    return sent.whenComplete((_, _) -> open.remove(sequence)).thenApply(Reply.Saved.class::cast);
   }
 
   /** Makes a change under a session that any client may replay, so none of its replies can go. */

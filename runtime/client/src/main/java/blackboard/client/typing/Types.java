@@ -56,6 +56,10 @@ public final class Types {
   public final SpaceSpec spec;
   public final Schema schema;
   public final PartitionTable table;
+
+  /** Whether a leader may hold a write until its run begins, since it leaves out an added field. */
+  public final boolean writesMayAwaitRun;
+
   private final Layout deployed;
   private final Set<String> deployedNames;
   private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>();
@@ -64,6 +68,10 @@ public final class Types {
     this.spec = spec;
     this.schema = schema;
     this.table = Layout.tableOf(spec);
+    writesMayAwaitRun =
+        schema.inRuns()
+            && schema.types().stream()
+                .anyMatch(it -> !it.isBag() && schema.addedFields(it.id()) != null);
     this.deployed = Layout.decode(spec.layout());
     deployedNames = deployed.types().stream().map(Layout.Type::name).collect(Collectors.toSet());
   }
@@ -214,7 +222,7 @@ public final class Types {
                     type.recordClass().isInstance(each)
                         ? each
                         : type.codec().decode(tuple.bytes())));
-    batch.add(partitionOf(type, key), tuple);
+    batch.add(partitionOf(type, key), tuple, key);
   }
 
   /** For tuples that another revision has encoded. */

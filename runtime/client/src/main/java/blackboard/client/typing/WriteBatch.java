@@ -2,6 +2,7 @@ package blackboard.client.typing;
 
 import blackboard.client.Saved;
 import blackboard.program.Schema;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class WriteBatch {
     public final long sequence;
 
     public final List<Tuple> tuples = new ArrayList<>();
+    private final List<Key> keys = new ArrayList<>();
     public int bytes;
     private int stableBytes;
     public long version;
@@ -45,6 +47,11 @@ public final class WriteBatch {
     Piece(int partition, long sequence) {
       this.sequence = sequence;
       this.partition = partition;
+    }
+
+    /** Its tuples' keys, which are kept only where {@link Types#writesMayAwaitRun}. */
+    public @Nullable List<Key> keys() {
+      return keys.size() == tuples.size() ? keys : null;
     }
   }
 
@@ -70,6 +77,11 @@ public final class WriteBatch {
   private WriteBatch(Types types, int partitions) {
     this.types = types;
     filling = new Piece[partitions];
+  }
+
+  void add(int partition, Tuple tuple, Key key) {
+    add(partition, tuple);
+    if (types.writesMayAwaitRun) pieceOfTuple.getLast().keys.add(key);
   }
 
   public void add(int partition, Tuple tuple) {

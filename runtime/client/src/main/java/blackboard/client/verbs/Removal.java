@@ -6,9 +6,11 @@ import blackboard.client.Match;
 import blackboard.client.context.CallContext;
 import blackboard.client.context.TableKey;
 import blackboard.client.typing.Types;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,6 +26,11 @@ public record Removal(CallContext space, Match<?> template, long row, TableKey k
 
   public int partition() {
     return key.search().first();
+  }
+
+  /** Its key, unless a deploy could make that anew. */
+  public Optional<Key> fixedKey() {
+    return key.search().isConstructed() ? Optional.empty() : key.search().filter().key();
   }
 
   /** On the loop thread, in its turn at its partition. */

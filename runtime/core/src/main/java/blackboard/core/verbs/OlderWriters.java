@@ -12,7 +12,6 @@ import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.wire.codec.PlainRecords;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
@@ -80,29 +79,13 @@ final class OlderWriters {
    * confirmed only as its run is admitted.
    */
   static boolean rulesMaySpoil(Request.Change change, Schema schema) {
-    if (!schema.inRuns()) return false;
     List<Tuple> written =
         switch (change) {
           case Request.Write it -> it.tuples();
           case Request.Append it -> it.tuples();
           default -> List.of();
         };
-    int safeType = -1;
-    for (Tuple tuple : written) {
-      AddedFields added = schema.addedFields(tuple.type());
-      if (added == null || tuple.type() == safeType || added.isWhole(tuple.bytes())) continue;
-      TupleType type = schema.type(tuple.type());
-      if (type != null
-          && !type.isBag()
-          && (added.hasExtensions() || !PlainRecords.arePlain(type.recordClass()))
-          && schema.rules().stream()
-              .flatMap(it -> it.inputs().stream())
-              .anyMatch(it -> it.type().equals(type))) {
-        return true;
-      }
-      safeType = tuple.type();
-    }
-    return false;
+    return schema.rulesMaySpoil(written);
   }
 
   /** Parks a confirmed write under a number if it would spoil its row, and says whether it did. */
