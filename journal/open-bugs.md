@@ -11,6 +11,7 @@ Outside testers and [those of 0.8.0](testers-of-0.8.md) showed these. The causes
 |---|---|
 | `write-starves-at-busy-row` | `WaitingCalls.endHolds` takes a call out of a key's line after a while, and its next copy joins the end. Rounds keep their places. Clients' calls could go ahead of rounds. |
 | `PausesOnlyDelayTest.knownIssueAtTheResume…` | A partition lends keys before it runs its backlog. [The design](a-pause-only-delays.md#tuples-among-a-rivals-inputs) says what a fix must mind. |
+| `PausesOnlyDelayTest.knownIssueAYoungerTrigger…` | `Runner.tryTask` drops a task whose trigger a paused rule holds, so it keeps no place at its key. [More](bugs/held-trigger-is-passed-in-its-bag.md). |
 | `cut-off-service-stays-ready` | `Twins.call` needs the cluster to learn of a twin, and without it a service cannot tell a cut from an outage. A fix needs services that know each other. |
 | `held-write-fails-other-writes` | Callers who share a request in `Writes.Lane` share its wait. The lane aside takes only writes whose wait the client can foresee. For a held key it needs the leader to name the held keys before the copy is renewed, after about a third of a second, or the request is in doubt and cannot be split. So early it cannot tell an outage from a busy row, whose writers would lose their place. Not built. |
 | `kafka-backlog-shuts-out-writers` | `Appender` skips the `WriteGate`. Passing it was tried, in one run each: no write got 429, but they took 0.9 s on average and up to 3.9 s, since one batch overdraws its grant. Asking before every batch changed nothing. Batches must be cut to the grant. |

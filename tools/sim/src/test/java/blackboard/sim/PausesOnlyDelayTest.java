@@ -411,6 +411,47 @@ class PausesOnlyDelayTest {
         .hasSizeLessThan(6);
   }
 
+  record Licence(long id) {}
+
+  /**
+   * The first rule wants jobs of kind 0, but never has its input. The second notes the last job.
+   */
+  record Fallback(boolean inOrder) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var plain = rules.bag(Job.class, ids, Job::id);
+      var jobs = inOrder ? plain.inOrder() : plain;
+      rules
+          .rule("special", jobs)
+          .when(job -> job.kind() == 0)
+          .with(rules.table(Licence.class, ids, Licence::id).existing(Job::id))
+          .fire((_, _, _) -> {});
+      rules
+          .rule("usual", jobs)
+          .with(rules.table(Done.class, ids, Done::id).slot())
+          .fire((job, last, _) -> last.set(new Done(job.id(), "kind " + job.kind())));
+    }
+  }
+
+  private String lastOfTwoJobs(boolean inOrder, boolean pauses) {
+    script = new Script(3, 1, new Fallback(inOrder));
+    if (pauses) pause(script.space, "special", true);
+    script.await(script.space.write(new Job(1, 0)));
+    script.await(script.space.write(new Job(1, 1)));
+    script.runFor(SECONDS);
+    if (pauses) pause(script.space, "special", false);
+    script.finish();
+    return all(script.space, Done.class).getFirst().by();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueAYoungerTriggerOfItsBagPassesOneThatAPausedRuleHolds(boolean inOrder) {
+    assertThat(lastOfTwoJobs(inOrder, false)).isEqualTo("kind 1");
+    assertThat(lastOfTwoJobs(inOrder, true)).isEqualTo("kind 0");
+  }
+
   @Test
   void knownIssueAPauseOutlastsTheRemovalOfItsRule() {
     script = new Script(3, 2, new Sessions(false, "renew"));
