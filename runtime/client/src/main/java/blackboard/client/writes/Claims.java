@@ -47,6 +47,6 @@ final class Claims {
   }
 
   private void countOne(Object claimed, int change) {
-    counts.merge(claimed, change, (a, b) -> a + b == 0 ? null : a + b);
+    if (counts.merge(claimed, change, Integer::sum) == 0) counts.remove(claimed);
   }
 }
