@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a mirror's tables from one version to a later one. Each partition's leader pushes what
- * every version changed, so a step usually sends nothing. Where a push is missing, the step goes to
- * the newest version instead and reads that partition's changes from any of its replicas: since the
+ * every version changed, so a step usually sends nothing. It waits for pushes that are only late.
+ * Where one is missing, the step goes to the newest version instead and reads that partition's changes from any of its replicas: since the
  * last push if they still have that version, and else since the mirror's {@link Anchors anchor}.
  *
  * <p>A cached row is shown at a later version only if its partition's changes are known all the way
@@ -45,10 +45,15 @@ final class Following {
   static final long STEP_MILLIS = 3000;
 
   /**
-   * A step that takes longer stops waiting for pushes, and pins its versions well before the
-   * replicas would drop them.
+   * A step that takes longer stops waiting for silent leaders, and pins its versions well before
+   * the replicas would drop them.
    */
   private static final long SLOW_MILLIS = 300;
+
+  private static final long LOOK_MILLIS = 100;
+
+  /** For a leader that answers but pushes nothing. A pause of this process counts as one look. */
+  private static final int MOST_EMPTY_LOOKS = 20;
 
   /** Long, since in an outage the old view with its rows serves better than a new one without. */
   private static final long REFETCH_MILLIS = 600_000;
@@ -150,6 +155,13 @@ final class Following {
     announcements.headMap(announcement.version() - MOST_BEHIND).clear();
   }
 
+  /** Call it at each announcement. On the loop thread. */
+  void stillReading(long announced) {
+    for (int partition = 0; partition < inflows.size(); partition++) {
+      anchors.renewIfHeldBack(partition, inflows.get(partition), announced);
+    }
+  }
+
   /** Call it between steps: after each, and every second while there are none. */
   void showing(long version) {
     anchors.review(version, this::holdsKeysOf);
@@ -200,6 +212,10 @@ final class Following {
     private volatile boolean over;
     private volatile boolean hasGap;
 
+    // The target that was last pinned, and when. On the loop thread.
+    private long pinnedTarget = -1;
+    private long pinnedMillis;
+
     Step(MirrorView old, Supplier<Reply.Version> announced) {
       this.old = old;
       this.announced = announced;
@@ -232,15 +248,21 @@ final class Following {
 
     private void hurry() {
       if (over) return;
-      keepEnds();
-      inflows.forEach(Inflow::giveUp);
+      boolean isOpen = !open.client.isClosed();
+      if (isOpen) keepEnds();
+      IntStream.range(0, inflows.size())
+          .forEach(p ->
+              inflows.get(p).look(() -> isOpen && open.partitions.hearsLeader(p), MOST_EMPTY_LOOKS));
+      if (isOpen) open.client.network.schedule(LOOK_MILLIS, this::hurry);
     }
 
     private void keepEnds() {
-      if (over || open.client.isClosed()) return;
+      long now = open.partitions.millis();
+      if (target == pinnedTarget && now - pinnedMillis < REPIN_MILLIS) return;
+      pinnedTarget = target;
+      pinnedMillis = now;
       pin(old.version());
-      pin(target);
-      open.client.network.schedule(REPIN_MILLIS, this::keepEnds);
+      pin(pinnedTarget);
     }
 
     /** Holders take turns, so that both ends of a step stay pinned. On the loop thread. */
@@ -264,9 +286,8 @@ final class Following {
     private CompletableFuture<MirrorView> bridgeTo(Reply.Version to, int triesLeft) {
       target = to.version();
       hasGap = true;
-      List<List<Stride>> begun = paths();
       return open.client
-          .onLoop(() -> open.partitions.onAll(p -> bridge(p, begun.get(p), to.version())))
+          .onLoop(() -> open.partitions.onAll(p -> reach(p, to.version())))
           .thenCompose(bridges -> {
             boolean isGone = bridges.stream().anyMatch(Bridge::isEndGone) && triesLeft > 1;
             List<List<Stride>> whole = bridges.stream().map(Bridge::path).toList();
@@ -294,11 +315,28 @@ final class Following {
       return path.isEmpty() ? old.version() : path.getLast().version;
     }
 
+    /** One partition's gap must not make gaps of the others' pushes that are on their way. */
+    private CompletableFuture<Bridge> reach(int partition, long to) {
+      CompletableFuture<Boolean> pushed =
+          resting.get(partition) ? completedFuture(true) : inflows.get(partition).await(to);
+      return pushed.thenCompose(_ -> open.client.onLoop(() -> bridge(partition, path(partition), to)));
+    }
+
     /** Ends a path at a version, by asking which keys changed in the gap. On the loop thread. */
     private CompletableFuture<Bridge> bridge(int partition, List<Stride> path, long to) {
       long start = end(path);
       if (start == to) return completedFuture(new Bridge(path, false));
-      CompletableFuture<Boolean> isKept = anchors.keepTarget(partition, to);
+      CompletableFuture<Boolean> isKept = anchors.keepGap(partition, start, to);
+      // The pushes after the gap wait in the inflow meanwhile, so that one catch-up is enough.
+      anchors.renewIfHeldBack(partition, inflows.get(partition), to);
+      Futures.when(
+          isKept,
+          kept -> {
+            if (kept && inflows.get(partition).hasSkippedFrom(to)) {
+              subscriptions.get(partition).rewindTo(to);
+            }
+          },
+          _ -> {});
       bridgers[partition] = new Router.SameReplica();
       List<Long> bases =
           Stream.concat(Stream.of(start), anchors.of(partition).stream()).distinct().toList();

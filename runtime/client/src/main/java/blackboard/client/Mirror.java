@@ -503,6 +503,7 @@ public final class Mirror implements AutoCloseable {
     }
     following().adoptDeployedTables();
     var _ = hidden.catchUp();
+    following().stillReading(announced.version());
     if (!stepping.get()) following().showing(Objects.requireNonNull(latest).version());
     Futures.when(
         Futures.guarded(() -> after(announced.version())),

@@ -15,14 +15,20 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps a version that a mirror showed a moment ago pinned at the replicas, for minutes. After a
- * gap the mirror then asks only for what has changed since. An anchor that stops moving also tells
- * a leader to stop pushing. journal/catching-up.md has the reasons.
+ * gap the mirror then asks only for what has changed since. An anchor that is neither moved nor
+ * renewed also tells a leader to stop pushing. journal/catching-up.md has the reasons.
  */
 public final class Anchors {
   private static final long PATIENCE_MILLIS = 3000;
 
   /** An anchor that has no later version to move to is renewed this often. */
   private static final long RENEW_MILLIS = 60_000;
+
+  /** An anchor that a long step holds back is renewed well before its mirror counts as absent. */
+  private static final long HELD_BACK_MILLIS = Timings.ABSENT_MIRROR_MILLIS * 3 / 5;
+
+  /** No leader stops pushing while an anchor is only so many versions behind. */
+  private static final int HARMLESS_VERSIONS = 8;
 
   private static final int MOST_UNCONFIRMED = 4;
   private static final long NONE = -1;
@@ -76,20 +82,30 @@ public final class Anchors {
     return true;
   }
 
+  /**
+   * Keeps a partition's pushes coming while the mirror takes them in but cannot show them yet.
+   * Otherwise every long step would be followed by a gap. On the loop thread.
+   */
+  public void renewIfHeldBack(int partition, Inflow inflow, long announced) {
+    if (!closed) byPartition.get(partition).renewIfHeldBack(inflow, announced);
+  }
+
   /** The versions at which a partition's anchor may lie, newest first. On the loop thread. */
   public List<Long> of(int partition) {
     return List.copyOf(byPartition.get(partition).versions.reversed());
   }
 
   /**
-   * Keeps the version at the end of a gap until the anchor has come there. On the loop thread.
+   * Keeps both ends of a gap until the anchor has passed it. Without the older one, rows would come
+   * whole. On the loop thread.
    *
-   * @return false if the replicas have dropped it already
+   * @return false if the replicas have dropped the target already
    */
-  public CompletableFuture<Boolean> keepTarget(int partition, long target) {
+  public CompletableFuture<Boolean> keepGap(int partition, long base, long target) {
     if (closed) return completedFuture(true);
     Anchor anchor = byPartition.get(partition);
     anchor.target = target;
+    var _ = anchor.pin(Request.Pin.BASE, base, Timings.ANCHOR_MILLIS);
     return anchor
         .pin(Request.Pin.TARGET, target, Timings.ANCHOR_MILLIS)
         .handle((_, failure) -> failure == null || !Futures.isRefusal(failure, Reason.EXPIRED));
@@ -114,13 +130,44 @@ public final class Anchors {
     private long confirmed = NONE;
     private long confirmedMillis;
 
+    // When the replicas were last told of it, and the newest version that was known of then.
+    private long toldMillis;
+    private long knownWhenTold;
+
     Anchor(int partition) {
       this.partition = partition;
+      toldMillis = open.partitions.millis();
     }
 
     void moveTo(long shown) {
       long now = open.partitions.millis();
       if (confirmed == shown && now - confirmedMillis < RENEW_MILLIS) return;
+      knownWhenTold = shown;
+      placeAt(shown);
+    }
+
+    /** A mirror whose pushes fall ever further behind does better to read a gap. */
+    void renewIfHeldBack(Inflow inflow, long announced) {
+      long held = versions.isEmpty() ? target : versions.getLast();
+      long now = open.partitions.millis();
+      if (held == NONE
+          || now - toldMillis < HELD_BACK_MILLIS
+          || inflow.heard() <= Math.max(knownWhenTold, held + HARMLESS_VERSIONS)
+          || !inflow.hasRoom()) {
+        return;
+      }
+      toldMillis = now;
+      knownWhenTold = announced;
+      if (!versions.isEmpty()) placeAt(held);
+      // It stands in for an anchor that has lapsed.
+      if (target != NONE) {
+        var _ = pin(Request.Pin.TARGET, target, Timings.ANCHOR_MILLIS);
+      }
+    }
+
+    private void placeAt(long shown) {
+      long now = open.partitions.millis();
+      toldMillis = now;
       if (!versions.contains(shown)) versions.add(shown);
       if (versions.size() > 1 + MOST_UNCONFIRMED) versions.remove(1);
       Futures.when(
@@ -156,6 +203,7 @@ public final class Anchors {
     private void releaseGap() {
       if (target != NONE || open.client.isClosed()) return;
       release(Request.Pin.TARGET);
+      release(Request.Pin.BASE);
       release(Request.Pin.GAP);
     }
 

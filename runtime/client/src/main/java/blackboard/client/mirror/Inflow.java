@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ public final class Inflow {
   private long shown;
   private long heard;
 
+  /** The last version that its leader has said it would not push. */
+  private long skipped = -1;
+
+  /** For how many looks the mirror has waited with nothing arriving. On the loop thread. */
+  private int emptyLooks;
+
   /** Whether it has not been heard from since the mirror last gave up waiting for it. */
   private boolean silent;
 
@@ -65,6 +72,7 @@ public final class Inflow {
       roomBytes.addAndGet(body.length);
       return;
     }
+    emptyLooks = 0;
     Executor where = body.length <= TINY_BYTES ? Runnable::run : background;
     intake = intake.whenCompleteAsync((_, _) -> takeIn(body), where).exceptionally(_ -> null);
   }
@@ -94,6 +102,7 @@ public final class Inflow {
     CompletableFuture<Boolean> reached = null;
     synchronized (this) {
       heard = Math.max(heard, push.version());
+      if (push.tables().isEmpty()) skipped = Math.max(skipped, push.version());
       silent = false;
       if (heard >= awaited) {
         reached = waiter;
@@ -136,8 +145,35 @@ public final class Inflow {
     return waiter;
   }
 
+  /** Whether its leader has left out this version or a later one. */
+  public synchronized boolean hasSkippedFrom(long version) {
+    return skipped >= version;
+  }
+
+  public boolean hasRoom() {
+    return roomBytes.get() > 0;
+  }
+
+  /**
+   * Gives up a wait if no push is on its way. One that is only late comes sooner than its rows
+   * could be fetched, and all the partition's mirrors would fetch them at once. On the loop thread.
+   *
+   * @param mostLooks how often it may find that nothing has arrived
+   */
+  public void look(BooleanSupplier hearsLeader, int mostLooks) {
+    if (!isAwaited()) {
+      emptyLooks = 0;
+    } else if (++emptyLooks > mostLooks || !hasRoom() || !hearsLeader.getAsBoolean()) {
+      giveUp();
+    }
+  }
+
+  private synchronized boolean isAwaited() {
+    return waiter != null;
+  }
+
   /** Ends the wait, if there is one, and all later ones until a push arrives. */
-  public void giveUp() {
+  private void giveUp() {
     CompletableFuture<Boolean> abandoned;
     synchronized (this) {
       abandoned = waiter;

@@ -204,6 +204,11 @@ public final class Partitions {
         leaseMillis + timeoutMillis);
   }
 
+  /** Whether a partition's leader is known, and has not fallen silent. */
+  public boolean hearsLeader(int partition) {
+    return router.hearsLeader(new Group(space, partition));
+  }
+
   /** Hands over what is pushed to a listener, until it is set to null. */
   public void listen(long listener, @Nullable Consumer<byte[]> heard) {
     router.listen(listener, heard);

@@ -180,6 +180,17 @@ public final class Router {
             member -> ping(member.address(), network.nanos() + timeoutMillis * 1_000_000, _ -> {}));
   }
 
+  /** Whether a group's leader is known, and has not fallen silent. */
+  boolean hearsLeader(Group group) {
+    Integer leader = leaders.get(group);
+    return leader != null
+        && directory
+            .known()
+            .flatMap(map -> map.member(leader))
+            .filter(member -> links.isLively(leader, member.address()))
+            .isPresent();
+  }
+
   private void ping(String address, long deadlineNanos, Consumer<NodeConnections.Outcome> then) {
     links.call(
         NodeConnections.ANY_NODE,

@@ -464,6 +464,9 @@ public sealed interface Request {
     /** The same for the version that it is catching up with. */
     public static final int TARGET = 6;
 
+    /** The same for the version from which it is catching up. */
+    public static final int BASE = 7;
+
     /** Whether it is only in case a mirror has a gap, and so gives way before other pins. */
     public boolean isAnchor() {
       return millis == Timings.ANCHOR_MILLIS;
