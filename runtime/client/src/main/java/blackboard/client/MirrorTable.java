@@ -479,9 +479,10 @@ final class MirrorTable {
     CompletableFuture<Long> page(List<Wanted> wanted, List<Reply.Row> begun, long fromRow) {
       List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
       long sameFrom = lateChanges.get(batch.partition).sameFrom(epoch.version, keys);
+      int mostBytes = batch.lane == null ? Integer.MAX_VALUE : Request.Fetch.CAN_WAIT;
       var request =
           new Request.Fetch(
-              epoch.version, sameFrom, batch.since, typeId, keys, fromRow, Integer.MAX_VALUE);
+              epoch.version, sameFrom, batch.since, typeId, keys, fromRow, mostBytes);
       return open.client
           .onLoop(() -> read(request))
           .thenApplyAsync(reply -> takeIn(reply, wanted, begun), open.client.background)

@@ -13,6 +13,7 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,11 @@ final class Auditor {
 
   /** Notes it if a read is refused because its version is gone. */
   private record Reader(Caller caller, byte[] request, Truth truth) implements Caller {
+    @Override
+    public void inTurn(int callBytes, IntSupplier answer) {
+      caller.inTurn(callBytes, answer);
+    }
+
     @Override
     public void answer(byte[] body) {
       if (ReplicaSnapshots.REPLIES.decode(body) instanceof Reply.Refused refused

@@ -46,6 +46,17 @@ final class SimNetwork {
     }
   }
 
+  private static final class Uplink {
+    long bytesPerSecond;
+    long freeNanos;
+
+    /** Queues a frame, and says how long it is until the frame has left. */
+    long carry(int bytes, long nowNanos) {
+      freeNanos = Math.max(freeNanos, nowNanos) + SECONDS * bytes / bytesPerSecond;
+      return freeNanos - nowNanos;
+    }
+  }
+
   private final Timeline timeline;
   private final Dice dice;
   private final Weather weather;
@@ -60,6 +71,7 @@ final class SimNetwork {
   private final Map<String, Double> lossShares = new HashMap<>();
   private final Map<Direction, Long> nanosPerByte = new HashMap<>();
   private final Set<Direction> trickling = new HashSet<>();
+  private final Map<String, Uplink> uplinks = new HashMap<>();
   private final Map<String, Long> bytesTo = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
@@ -172,6 +184,11 @@ final class SimNetwork {
   void trickle(String from, String to, long bytesPerSecond) {
     throttle(from, to, bytesPerSecond);
     trickling.add(new Direction(from, to));
+  }
+
+  /** From now on, all that an address sends waits in one queue, which carries so much a second. */
+  void limitUplink(String from, long bytesPerSecond) {
+    uplinks.computeIfAbsent(from, _ -> new Uplink()).bytesPerSecond = bytesPerSecond;
   }
 
   /** A list that from now on gains each cut of an address as it ends, and each long delay. */
@@ -295,6 +312,10 @@ final class SimNetwork {
       long nanos = delayNanos.getOrDefault(process.address(), 0L);
       if (closed) {
         return;
+      }
+      Uplink uplink = uplinks.isEmpty() ? null : uplinks.get(process.address());
+      if (uplink != null) {
+        nanos += uplink.carry(length(parts), timeline.nanos());
       }
       if (nanos == 0 && delayed.isEmpty()) {
         enqueue(parts);

@@ -124,6 +124,19 @@ final class Script {
     this(1, 3, 2, program, Limits.forHeap(1L << 30), tamper, 1L << 30, Tuning.DEFAULT, firstLevel);
   }
 
+  Script(long seed, int nodes, int partitions, Program program, Limits limits) {
+    this(
+        seed,
+        nodes,
+        partitions,
+        program,
+        limits,
+        (_, machine) -> machine,
+        1L << 30,
+        Tuning.DEFAULT,
+        FormatLevel.NEWEST);
+  }
+
   /** Three nodes and one partition, at the speeds that the seed draws. */
   static Script ofSeed(long seed, Program program, long heapBytes) {
     return new Script(

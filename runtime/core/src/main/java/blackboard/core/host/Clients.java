@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class Clients {
   private final int self;
   private final Loop loop;
   private final Readers readers;
+  private final FetchPace fetches;
   private final Limits limits;
   private final Owner owner;
   private final AtomicLong waitingBytes;
@@ -67,6 +69,7 @@ final class Clients {
       int self,
       Loop loop,
       Readers readers,
+      FetchPace fetches,
       Limits limits,
       Owner owner,
       AtomicLong waitingBytes,
@@ -75,6 +78,7 @@ final class Clients {
     this.self = self;
     this.loop = loop;
     this.readers = readers;
+    this.fetches = fetches;
     this.limits = limits;
     this.owner = owner;
     this.waitingBytes = waitingBytes;
@@ -357,6 +361,11 @@ final class Clients {
       } else {
         loop.execute(() -> loop.schedule(delayMillis, read));
       }
+    }
+
+    @Override
+    public void inTurn(int callBytes, IntSupplier answer) {
+      fetches.inTurn(callBytes, () -> open ? answer.getAsInt() : 0);
     }
 
     @Override

@@ -8,6 +8,7 @@ import blackboard.wire.Envelope.Redirect;
 import blackboard.wire.access.Grant;
 import blackboard.wire.codec.MalformedException;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A call that this node has received. It gets at most one reply. */
@@ -62,6 +63,11 @@ final class ReceivedCall implements Caller {
 
     /** Counts the open calls that push. */
     default void addPushers(int more) {}
+
+    /** See {@link Caller#inTurn}. */
+    default void inTurn(int callBytes, IntSupplier answer) {
+      var _ = answer.getAsInt();
+    }
 
     /** Runs a job on a reader's thread. Any thread may call this. */
     default void later(long delayMillis, Runnable job) {
@@ -194,6 +200,17 @@ final class ReceivedCall implements Caller {
   @Override
   public void later(long delayMillis, Runnable job) {
     origin.later(delayMillis, () -> handle(job));
+  }
+
+  @Override
+  public void inTurn(int callBytes, IntSupplier answer) {
+    origin.inTurn(
+        callBytes,
+        () -> {
+          int[] bytes = {0};
+          handle(() -> bytes[0] = answer.getAsInt());
+          return bytes[0];
+        });
   }
 
   void answerOnLoop(byte[] body) {

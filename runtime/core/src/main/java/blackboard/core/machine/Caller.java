@@ -4,6 +4,7 @@ import blackboard.wire.access.Grant;
 import blackboard.wire.access.Need;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** Where the answer to one client call goes. Any thread may use it. */
 public interface Caller {
@@ -73,6 +74,15 @@ public interface Caller {
   /** Whether the client had much unread at the last {@link #push}. */
   default boolean isSwamped() {
     return false;
+  }
+
+  /**
+   * Answers a read once more urgent traffic leaves room. Call it on a reader's thread.
+   *
+   * @param answer gives the size of what it has sent
+   */
+  default void inTurn(int callBytes, IntSupplier answer) {
+    var _ = answer.getAsInt();
   }
 
   /** Runs a job for a client's call on a reader's thread, after a delay that may be 0. */

@@ -565,7 +565,9 @@ final class Link implements Network.Receiver {
     peerAheadNanos = beat.sentNanos() - links.nanos();
     vitals = beat.vitals();
     if (beat.echoNanos() != 0) {
-      roundTrips.add(links.nanos() - beat.echoNanos(), rhythm.wasHeldUp(links.nanos()));
+      long tripNanos = links.nanos() - beat.echoNanos();
+      roundTrips.add(tripNanos, rhythm.wasHeldUp(links.nanos()));
+      links.noteRoundTrip(roundTrips.isLate(tripNanos));
     }
     if (deaf && falseAlarms.count() == 0) {
       falseAlarms.add();

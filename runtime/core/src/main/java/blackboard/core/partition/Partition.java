@@ -610,17 +610,21 @@ public final class Partition implements Machine {
         throw Refusal.invalid("only a partition's leader answers this request");
       }
       boolean releases = read instanceof Request.Pin pin && pin.millis() <= 0;
+      Runnable answer =
+          read instanceof Request.Fetch fetch && fetch.canWait()
+              ? () -> caller.inTurn(body.length, () -> answer(caller, read))
+              : () -> answer(caller, read);
       if (releases
-          || !snapshots.holdIfEarly(
-              snapshots.versionFor(read), caller, body.length, () -> answer(caller, read))) {
-        answer(caller, read);
+          || !snapshots.holdIfEarly(snapshots.versionFor(read), caller, body.length, answer)) {
+        answer.run();
       }
     } catch (Refusal refusal) {
       caller.answer(Outgoing.REPLIES.encode(refusal.reply));
     }
   }
 
-  private void answer(Caller caller, Request.Read read) {
+  /** Gives the size of the answer. */
+  private int answer(Caller caller, Request.Read read) {
     Reply reply;
     try {
       Surroundings.Loaded newest = surroundings.program().orElseThrow(Refusal::noProgram);
@@ -631,7 +635,9 @@ public final class Partition implements Machine {
     } catch (Refusal refusal) {
       reply = refusal.reply;
     }
-    caller.answer(Outgoing.REPLIES.encode(reply));
+    byte[] encoded = Outgoing.REPLIES.encode(reply);
+    caller.answer(encoded);
+    return encoded.length;
   }
 
   /**

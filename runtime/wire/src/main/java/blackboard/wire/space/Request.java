@@ -527,7 +527,14 @@ public sealed interface Request {
       List<Key> keys,
       long fromRow,
       int mostBytes)
-      implements Read {}
+      implements Read {
+    /** As much room as any reply needs. Its odd size tells a node that the fetch can wait. */
+    public static final int CAN_WAIT = Integer.MAX_VALUE - 7;
+
+    public boolean canWait() {
+      return mostBytes == CAN_WAIT;
+    }
+  }
 
   /** The waiting writes and the tuples of some types, in order. Gets {@link Reply.Exported}. */
   record Export(long version, List<Integer> types, Optional<Content.Cursor> after)
