@@ -23,6 +23,8 @@ Without it every key counted as changed. The refill outlasted the pins of its ow
 - **Its target is pinned first,** and becomes the next anchor. If it is gone already, the mirror asks for a later one and keeps its rows. So even after the anchor has lapsed there is one fill, and then only changes.
 - **Those fetches wait in a [line](lost-region.md),** so that other replies are not minutes behind them.
 
+At full size this [did not converge](bugs/region-swamps-its-nodes.md) until a mirror also pinned a gap's older end, and renewed its anchor while it caught up.
+
 No frame is new. An anchor is a `Pin` whose odd length marks it, and whose holder is the subscriber's number plus five. A node of 0.7.0 takes it as any pin, and goes on pushing.
 
 ## What it costs the nodes

@@ -64,6 +64,11 @@ final class Following {
   /** A gap's end may be dropped before it is pinned. So many later ones are tried. */
   private static final int MOST_TARGETS = 20;
 
+  /** How often and how long a catch-up waits for leaders to push again. */
+  private static final int MOST_POLLS = 100;
+
+  private static final long POLL_MILLIS = 20;
+
   private static final long PIN_MILLIS = 15_000;
   private static final long REPIN_MILLIS = 5000;
   private static final long LEAST_ROOM_BYTES = 16 << 20;
@@ -279,7 +284,27 @@ final class Following {
         return advance(
             target == landmark.version() ? landmark : new Reply.Version(target, parked), pushed);
       }
-      return bridgeTo(announced.get(), MOST_TARGETS);
+      return open.client
+          .onLoop(() -> pushesResumed(MOST_POLLS))
+          .thenComposeAsync(_ -> bridgeTo(announced.get(), MOST_TARGETS), open.client.background);
+    }
+
+    /**
+     * Waits until leaders push all that follows the announced version. Those pushes then gather
+     * during the catch-up, and no second gap follows it. On the loop thread.
+     */
+    private CompletableFuture<Boolean> pushesResumed(int pollsLeft) {
+      long newest = announced.get().version();
+      stillReading(newest);
+      boolean haveResumed =
+          IntStream.range(0, inflows.size())
+              .allMatch(p -> {
+                long skipped = inflows.get(p).lastSkipped();
+                return skipped <= old.version() || (skipped <= newest && anchors.isSettled(p));
+              });
+      return haveResumed || pollsLeft == 0
+          ? completedFuture(haveResumed)
+          : open.partitions.pause(POLL_MILLIS).thenCompose(_ -> pushesResumed(pollsLeft - 1));
     }
 
     /** To go on towards a version that is gone would take every row as changed, and fetch none. */
@@ -327,16 +352,6 @@ final class Following {
       long start = end(path);
       if (start == to) return completedFuture(new Bridge(path, false));
       CompletableFuture<Boolean> isKept = anchors.keepGap(partition, start, to);
-      // The pushes after the gap wait in the inflow meanwhile, so that one catch-up is enough.
-      anchors.renewIfHeldBack(partition, inflows.get(partition), to);
-      Futures.when(
-          isKept,
-          kept -> {
-            if (kept && inflows.get(partition).hasSkippedFrom(to)) {
-              subscriptions.get(partition).rewindTo(to);
-            }
-          },
-          _ -> {});
       bridgers[partition] = new Router.SameReplica();
       List<Long> bases =
           Stream.concat(Stream.of(start), anchors.of(partition).stream()).distinct().toList();

@@ -16,6 +16,7 @@ import blackboard.client.context.ClientSettings; import blackboard.core.limits.T
 import blackboard.core.limits.Limits;
 import blackboard.program.TupleType;
 import blackboard.wire.Envelope;
+import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
@@ -50,6 +51,8 @@ class MirrorCrowdTest {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 2));
   }
 
+  private record Gap(Group partition, long end) {}
+
   private record Follower(SimClients host, Mirror mirror) {
     String address() {
       return host.process.address();
@@ -63,7 +66,7 @@ class MirrorCrowdTest {
     final List<String> nodes = IntStream.rangeClosed(1, 4).mapToObj(SimNode::addressOf).toList();
     final List<Follower> followers = new ArrayList<>();
     final int[][] model = new int[SHELVES][SLOTS];
-    final Map<String, Set<Long>> gapEnds = new HashMap<>();
+    final Map<String, Set<Gap>> gaps = new HashMap<>();
     boolean isWriting = true;
     int putsAtOnce = 20;
 
@@ -121,13 +124,13 @@ class MirrorCrowdTest {
       if (followers.stream().anyMatch(it -> it.address().equals(from))
           && Codec.of(Envelope.class).decode(frame) instanceof Envelope.ToReplica read
           && Codec.of(Request.class).decode(read.body()) instanceof Request.Changes changes) {
-        gapEnds.computeIfAbsent(from, _ -> new HashSet<>()).add(changes.version());
+        gaps.computeIfAbsent(from, _ -> new HashSet<>()).add(new Gap(read.group(), changes.version()));
       }
     }
 
-    /** How many of their steps have asked what changed. */
+    /** How often they have asked a partition what changed. */
     long gapsOf(List<Follower> some) {
-      return some.stream().mapToLong(it -> gapEnds.getOrDefault(it.address(), Set.of()).size()).sum();
+      return some.stream().mapToLong(it -> gaps.getOrDefault(it.address(), Set.of()).size()).sum();
     }
 
     int partitionOf(long id) {
@@ -245,7 +248,6 @@ class MirrorCrowdTest {
       for (long id : ids) reads.add(crowd.readUntilServed(each, id));
     }
     long worst = crowd.worstFreshMillis(crowd.followers, 10);
-    System.out.println("RR crowd worst " + worst + " gaps " + crowd.gapsOf(crowd.followers));
 
     assertThat(worst).isLessThan(800);
     assertThat(reads).allMatch(CompletableFuture::isDone);
@@ -261,10 +263,10 @@ class MirrorCrowdTest {
     long worstLater = crowd.worstFreshMillis(crowd.followers, 5);
     long each = (crowd.bytesTo(away) - before) / away.size();
     long eachOther = (crowd.bytesTo(others) - othersBefore) / others.size();
-    System.out.println("RR return " + seconds + " worst " + worst + " later " + worstLater + " each " + each + " other " + eachOther + " gaps " + crowd.gapsOf(others) + " " + crowd.gapsOf(away));
 
     assertThat(crowd.gapsOf(others)).isZero();
-    assertThat(crowd.gapsOf(away)).isLessThanOrEqualTo(2L * away.size());
+    // One partition's pushes may fall so far behind on a thin link that it has a second gap.
+    assertThat(crowd.gapsOf(away)).isLessThanOrEqualTo(away.size() * (crowd.script.spec.partitions() + 1L));
     assertThat(worst).isLessThan(1500);
     assertThat(worstLater).isLessThan(1000);
     assertThat(each - eachOther).isLessThan(mostBytes);

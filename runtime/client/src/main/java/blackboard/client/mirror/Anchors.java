@@ -90,6 +90,11 @@ public final class Anchors {
     if (!closed) byPartition.get(partition).renewIfHeldBack(inflow, announced);
   }
 
+  /** Whether all that was sent for a partition's anchor has been answered. On the loop thread. */
+  public boolean isSettled(int partition) {
+    return byPartition.get(partition).placing.isDone();
+  }
+
   /** The versions at which a partition's anchor may lie, newest first. On the loop thread. */
   public List<Long> of(int partition) {
     return List.copyOf(byPartition.get(partition).versions.reversed());
@@ -126,6 +131,7 @@ public final class Anchors {
     /** The last that was confirmed, and later ones whose answers have not come. */
     final List<Long> versions = new ArrayList<>();
 
+    CompletableFuture<?> placing = completedFuture(true);
     long target = NONE;
     private long confirmed = NONE;
     private long confirmedMillis;
@@ -170,8 +176,9 @@ public final class Anchors {
       toldMillis = now;
       if (!versions.contains(shown)) versions.add(shown);
       if (versions.size() > 1 + MOST_UNCONFIRMED) versions.remove(1);
+      placing = pin(Request.Pin.ANCHOR, shown, Timings.ANCHOR_MILLIS);
       Futures.when(
-          pin(Request.Pin.ANCHOR, shown, Timings.ANCHOR_MILLIS),
+          placing,
           _ -> {
             if (!versions.contains(shown)) return;
             versions.removeIf(earlier -> earlier < shown);
@@ -180,7 +187,10 @@ public final class Anchors {
             if (target <= shown) endGap();
           },
           failure -> {
-            if (Futures.isRefusal(failure, Reason.EXPIRED)) versions.removeIf(it -> it == shown);
+            if (!Futures.isRefusal(failure, Reason.EXPIRED)) return;
+            versions.removeIf(it -> it == shown);
+            // As after a pause. The earlier one stays, and is no fresher for the attempt.
+            toldMillis = confirmedMillis;
           });
     }
 

@@ -46,7 +46,6 @@ public final class Inflow {
   private long shown;
   private long heard;
 
-  /** The last version that its leader has said it would not push. */
   private long skipped = -1;
 
   /** For how many looks the mirror has waited with nothing arriving. On the loop thread. */
@@ -145,9 +144,9 @@ public final class Inflow {
     return waiter;
   }
 
-  /** Whether its leader has left out this version or a later one. */
-  public synchronized boolean hasSkippedFrom(long version) {
-    return skipped >= version;
+  /** The last version that its leader has said it would not push, or -1. */
+  public synchronized long lastSkipped() {
+    return skipped;
   }
 
   public boolean hasRoom() {

@@ -51,9 +51,6 @@ public final class Subscription {
   /** Whether a call is out, or about to be tried again. On the loop thread. */
   private boolean calling;
 
-  /** The version after which the next call asks for pushes again. On the loop thread. */
-  private long rewound = Long.MAX_VALUE;
-
   public Subscription(
       OpenSpace open, int partition, long subscriber, int[] types, LongSupplier since) {
     this.open = open;
@@ -114,13 +111,6 @@ public final class Subscription {
     }
   }
 
-  /** Has the versions after one pushed, although the leader has left them out. On the loop. */
-  public void rewindTo(long version) {
-    if (!calling) return;
-    rewound = version;
-    endCall();
-  }
-
   private int namedCount() {
     return (int) Arrays.stream(types).takeWhile(id -> id >= 0).count();
   }
@@ -130,9 +120,7 @@ public final class Subscription {
     for (int i = 0, count = namedCount(); i < count; i++)
       tables.add(new Request.Keys(types[i], held[i].encode()));
     long leaseMillis = isWanted() ? Math.max(1, LEASE_MILLIS - ageMillis) : 0;
-    long after = Math.min(rewound, since.getAsLong());
-    rewound = Long.MAX_VALUE;
-    return new Request.Subscribe(subscriber, after, tables, leaseMillis);
+    return new Request.Subscribe(subscriber, since.getAsLong(), tables, leaseMillis);
   }
 
   /** Notes that the mirror has begun or ceased to hold a key. */

@@ -20,6 +20,10 @@ final class FetchPace {
   private static final double GROWTH = 1.125;
 
   private static final double BURST_SECONDS = 0.05;
+
+  /** At the least rate a burst is longer, so that one reader's few large rows need not wait. */
+  private static final double LEAST_BURST_SECONDS = 0.25;
+
   private static final int OVERHEAD_BYTES = 256;
 
   private record Fetch(long bytes, IntSupplier answer) {}
@@ -50,7 +54,7 @@ final class FetchPace {
     mostWaitingBytes = queueBytes;
     leastRate = queueBytes / 4.0;
     rate = leastRate;
-    creditBytes = rate * BURST_SECONDS;
+    creditBytes = burstBytes();
     creditedNanos = loop.nanos();
   }
 
@@ -83,9 +87,13 @@ final class FetchPace {
     }
   }
 
+  private double burstBytes() {
+    return Math.max(rate * BURST_SECONDS, leastRate * LEAST_BURST_SECONDS);
+  }
+
   private boolean mayStart() {
     long now = loop.nanos();
-    creditBytes = Math.min(rate * BURST_SECONDS, creditBytes + rate * (now - creditedNanos) / 1e9);
+    creditBytes = Math.min(burstBytes(), creditBytes + rate * (now - creditedNanos) / 1e9);
     creditedNanos = now;
     return running < MOST_AT_ONCE && creditBytes > 0;
   }
