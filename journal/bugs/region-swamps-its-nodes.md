@@ -56,6 +56,6 @@ The pace gives the last two rows: with only the mirrors' changes they were 2.0 t
 ## What it costs
 
 - A leader that answers but pushes nothing holds a mirror up for 2 s, not 300 ms.
-- Where peers are late for other reasons, such as stolen processors, fetches with a lane stay at the starting rate.
+- Where peers are late for other reasons, such as stolen processors, fetches with a lane stay at the starting rate. They never go below it, so a slower link is guarded only by the mirrors' windows.
 - A step without a gap sends nothing more than before. Its time on real processes was not compared.
 - A mirror has one window for all nodes, so one slow node still slows its whole catch-up. Whether a region is fresh within 5 s at full size is not known.

@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes a mirror's tables from one version to a later one. Each partition's leader pushes what
  * every version changed, so a step usually sends nothing. It waits for pushes that are only late.
- * Where one is missing, the step goes to the newest version instead and reads that partition's changes from any of its replicas: since the
- * last push if they still have that version, and else since the mirror's {@link Anchors anchor}.
+ * Where one is missing, the step goes to the newest version instead and reads that partition's
+ * changes from any of its replicas: since the last push if they still have that version, and else
+ * since the mirror's {@link Anchors anchor}.
  *
  * <p>A cached row is shown at a later version only if its partition's changes are known all the way
  * there. A step takes every key of a partition that it did not follow to have changed, so that
@@ -257,7 +258,9 @@ final class Following {
       if (isOpen) keepEnds();
       IntStream.range(0, inflows.size())
           .forEach(p ->
-              inflows.get(p).look(() -> isOpen && open.partitions.hearsLeader(p), MOST_EMPTY_LOOKS));
+              inflows
+                  .get(p)
+                  .look(() -> isOpen && open.partitions.hearsLeader(p), MOST_EMPTY_LOOKS));
       if (isOpen) open.client.network.schedule(LOOK_MILLIS, this::hurry);
     }
 
@@ -344,7 +347,8 @@ final class Following {
     private CompletableFuture<Bridge> reach(int partition, long to) {
       CompletableFuture<Boolean> pushed =
           resting.get(partition) ? completedFuture(true) : inflows.get(partition).await(to);
-      return pushed.thenCompose(_ -> open.client.onLoop(() -> bridge(partition, path(partition), to)));
+      return pushed.thenCompose(
+          _ -> open.client.onLoop(() -> bridge(partition, path(partition), to)));
     }
 
     /** Ends a path at a version, by asking which keys changed in the gap. On the loop thread. */

@@ -481,8 +481,7 @@ final class MirrorTable {
       long sameFrom = lateChanges.get(batch.partition).sameFrom(epoch.version, keys);
       int mostBytes = batch.lane == null ? Integer.MAX_VALUE : Request.Fetch.CAN_WAIT;
       var request =
-          new Request.Fetch(
-              epoch.version, sameFrom, batch.since, typeId, keys, fromRow, mostBytes);
+          new Request.Fetch(epoch.version, sameFrom, batch.since, typeId, keys, fromRow, mostBytes);
       return open.client
           .onLoop(() -> read(request))
           .thenApplyAsync(reply -> takeIn(reply, wanted, begun), open.client.background)

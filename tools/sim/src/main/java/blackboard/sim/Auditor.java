@@ -13,7 +13,6 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
-import java.util.function.IntSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 

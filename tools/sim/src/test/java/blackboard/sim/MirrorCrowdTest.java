@@ -8,30 +8,31 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.context.ClientSettings;
 import blackboard.client.mirror.Lane;
+import blackboard.core.limits.Limits;
+import blackboard.program.TupleType;
 import blackboard.sim.MirrorRecoveryTest.Put;
 import blackboard.sim.MirrorRecoveryTest.Shelf;
 import blackboard.sim.MirrorRecoveryTest.Shelving;
-import blackboard.client.context.ClientSettings; import blackboard.core.limits.Tuning; 
-import blackboard.core.limits.Limits;
-import blackboard.program.TupleType;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -74,11 +75,7 @@ class MirrorCrowdTest {
       dice = new Dice(seed);
       script =
           new Script(
-              seed,
-              nodes.size(),
-              4 + dice.nextInt(3),
-              new Shelving(),
-              Limits.forHeap(32 << 20));
+              seed, nodes.size(), 4 + dice.nextInt(3), new Shelving(), Limits.forHeap(32 << 20));
       network = script.world.network();
       script.await(
           script.space.write(IntStream.range(0, SHELVES).mapToObj(i -> new Put(i, 0, 0)).toList()));
@@ -124,7 +121,8 @@ class MirrorCrowdTest {
       if (followers.stream().anyMatch(it -> it.address().equals(from))
           && Codec.of(Envelope.class).decode(frame) instanceof Envelope.ToReplica read
           && Codec.of(Request.class).decode(read.body()) instanceof Request.Changes changes) {
-        gaps.computeIfAbsent(from, _ -> new HashSet<>()).add(new Gap(read.group(), changes.version()));
+        gaps.computeIfAbsent(from, _ -> new HashSet<>())
+            .add(new Gap(read.group(), changes.version()));
       }
     }
 
@@ -238,9 +236,20 @@ class MirrorCrowdTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void runsGoOnWhileAllMirrorsFetchFromOneNode(long seed) {
-    var crowd = new Crowd(seed);
-    long[] ids =
-        LongStream.range(0, SHELVES).filter(id -> crowd.partitionOf(id) == 1).toArray();
+    assertThat(worstFreshMillisWhileAllFetch(new Crowd(seed))).isLessThan(800);
+  }
+
+  /** A node never paces fetches below its starting rate, here 262 kB/s. */
+  @Test
+  void knownIssueFetchesHoldUpRunsOnALinkThatIsSlowerThanTheLeastPace() {
+    var crowd = new Crowd(1);
+    crowd.nodes.forEach(node -> crowd.network.limitUplink(node, 200_000));
+    assertThat(crowd.worstFreshMillis(crowd.followers, 3)).isLessThan(800);
+    assertThat(worstFreshMillisWhileAllFetch(crowd)).isGreaterThan(800);
+  }
+
+  private static long worstFreshMillisWhileAllFetch(Crowd crowd) {
+    long[] ids = LongStream.range(0, SHELVES).filter(id -> crowd.partitionOf(id) == 1).toArray();
     List<CompletableFuture<?>> reads = new ArrayList<>();
     for (Follower each : crowd.followers) {
       each.mirror.fetchInLanes((_, _) -> Optional.of(Lane.USUAL));
@@ -248,9 +257,11 @@ class MirrorCrowdTest {
       for (long id : ids) reads.add(crowd.readUntilServed(each, id));
     }
     long worst = crowd.worstFreshMillis(crowd.followers, 10);
-
-    assertThat(worst).isLessThan(800);
+    for (int i = 0; i < 120 && !reads.stream().allMatch(CompletableFuture::isDone); i++) {
+      crowd.script.runFor(SECONDS);
+    }
     assertThat(reads).allMatch(CompletableFuture::isDone);
+    return worst;
   }
 
   private static void assertReturnIsCheap(
@@ -266,7 +277,8 @@ class MirrorCrowdTest {
 
     assertThat(crowd.gapsOf(others)).isZero();
     // One partition's pushes may fall so far behind on a thin link that it has a second gap.
-    assertThat(crowd.gapsOf(away)).isLessThanOrEqualTo(away.size() * (crowd.script.spec.partitions() + 1L));
+    assertThat(crowd.gapsOf(away))
+        .isLessThanOrEqualTo(away.size() * (crowd.script.spec.partitions() + 1L));
     assertThat(worst).isLessThan(1500);
     assertThat(worstLater).isLessThan(1000);
     assertThat(each - eachOther).isLessThan(mostBytes);
