@@ -50,3 +50,28 @@ The noise is about half a core. The bold row agrees with an earlier trial on a X
 The driver polls less from 150,000 lookups a second. **That half a core is the measuring tool's gain, and not the product's.**
 
 At 220,000 and 240,000 every setting left about one core idle, and lookups queued for seconds. One run at 220,000 with young collections every 4 s kept up, with a p99 of 449 ms, and held 4 GB more. Its host was also quieter, so it shows nothing.
+
+## Where it stands
+
+2fb2c5ce (0.7.0) and 6f8ed30a ran in turn on 32 quiet EPYC cores with 50 million edges, under 6f8ed30a's driver. All six runs passed, with no failed request, and all 72 checked answers were exact.
+
+```sh
+tools/compare-main-job.sh run --rate 180000 --warm-up 25 --seconds 30 --checks 12
+```
+
+| | 0.7.0 | 6f8ed30a |
+|---|---|---|
+| Freshness p99, ms | 729, 758, 750 | 782, 795, 741 |
+| Acknowledgement p99 | 76, 79, 70 | 79, 82, 73 |
+| Pair lookups' median | 2.1, 2.3, 2.2 | 3.2, 3.3, 3.2 |
+| Their p99 | 16.1, 17.8, 14.0 | 17.2, 18.2, 17.3 |
+| The service's cores | 13.7, 14.4, 14.0 | 13.3, 13.7, 13.1 |
+| The nodes' cores | 5.3, 5.4, 5.3 | 5.7, 5.8, 5.7 |
+
+**The target is missed, and the two builds are about level.** The service takes 5% less and the nodes 7% more, probably for compression. The usual lookup is a millisecond slower, as the naps were expected to make it.
+
+6f8ed30a then held **190,000 updates and 237,500 lookups a second for ten minutes,** in one run, at p99s of 803, 74 and 19.6 ms and medians of 522, 21 and 3.2. No request failed, and 24 checked answers were exact.
+The nodes took 5.4 cores, the service 13.3 and the driver 5.0, and the service held 11.4 GB. No higher rate was tried on that host, and 0.7.0 has not run at this rate with this driver, so it shows no gain.
+
+With 2,000 lookups and the nodes' folders in memory (`TMPDIR=/dev/shm`), one run of 30 s at 1,000,000 updates a second gave p99s of **1,147**, 87 and 7.1 ms, so it missed the limit on freshness. No request failed, and no answer was checked.
+The service took 4.1 cores, and grew only from 10.6 to 11.1 GB, so its heap is no longer the cliff. The nodes took 16.9 cores.
