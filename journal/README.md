@@ -91,6 +91,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Followers that practise](followers-that-practise.md)
 - [A partial cut: detours for posts and calls](round-a-cut-link.md)
 - [Shortcuts past relays](shortcuts-past-relays.md)
+- [Quiet links](quiet-links.md)
 - [A link is up only while it delivers](a-link-must-deliver.md)
 - [A new life for a space whose partition has gone back](a-new-life.md)
 - [A leap past the lost map](a-leap-past-the-lost-map.md)

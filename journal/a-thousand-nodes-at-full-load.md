@@ -1,6 +1,6 @@
 # A thousand nodes at full load
 
-**The target is missed.** 1,000 nodes carry 40,000 updates and 50,000 lookups a second through ten minutes of churn, and every checked answer is exact. But neither of two such runs kept a limit.
+**0.8.0 [meets the target](#the-seventh-attempt-both-builds-on-the-same-machines) for freshness and acknowledgements. 0.7.0 missed it, as follows.** 1,000 nodes carry 40,000 updates and 50,000 lookups a second through ten minutes of churn, and every checked answer is exact. But neither of two such runs kept a limit.
 
 | p99 in ms | Limit | Third attempt | Fifth, on nearly the released build |
 |---|--:|--:|--:|
@@ -210,3 +210,48 @@ Two cheap cures were tried in the second row's run, and neither is in the produc
 |---|---|
 | The optimizing compiler's thresholds raised 10 to 20 times, on every other machine | Compilers took 1.6 cores against 3.9, but loops 7.2 against 4.1, and a subtree computed for 16 ms against 8. Profiled code is too slow to stay in. Those machines also lost more, 15% against 10. |
 | Short scheduler slices for the loop and the syncer; then also compilers in the idle class. By turns of 6 s, on all machines | A run took 255 ms as it was, 233 with the slices and 254 with both, which is noise. |
+
+## The seventh attempt: both builds on the same machines
+
+The question was the fourth one above: what do [shortcuts](shortcuts-past-relays.md), [quiet links](quiet-links.md), [a shorter chain](a-shorter-chain.md) and [the new rule for leads](leads-by-expected-time.md) gain over 0.7.0, when the hosts are the same?
+
+8a15691f ran first, and then 2fb2c5ce, each with its own driver and its own load of `generated:50000000:73`, and the same eight rounds of churn. There were 50 machines of 20 nodes, four services and two drivers (AMD family 25). The two cost 263 core-hours.
+Each is one run of 600 s, and the changes came together; their own entries have what each gains alone. No request failed, and each run's 1,720 checked answers were exact.
+
+| p50 / p99 / worst, in ms | Target at p99 | 0.7.0 | Now |
+|---|--:|---|---|
+| Freshness | 1,000 | 257 / **1,155** / 2,261 | 186 / 418 / 938 |
+| Acknowledgements | 100 | 18 / 62 / 179 | 14 / 58 / 203 |
+| Lookups between pairs | 20 | 3.6 / **28** / 173 | 3.2 / **27** / 207 |
+| A bare packet from a service, p99 | | 23 | 24 |
+| Time stolen from nodes, services and drivers | | 7%, 8%, 5% | 6%, 6%, 4% |
+| The nodes' machines were busy | | 32% | 22% |
+| Cores of the nodes' loops: ran, and waited for one | | 34, 14 | 22, 7 |
+| Changes of a busy partition's leader | | 438 | 238 |
+
+**These hosts were far quieter than the fifth attempt's,** where 0.7.0 had 2,196 ms and lost 17%. So about half of the way from there is the hosts', and the new build has not met such bad ones.
+
+Times are means in ms. A tier's count from the end of the one before, so one that worked ahead has negative ones.
+
+| Phase | Machines | Half | 90% | Last | 0.7.0's last | Computing | Sending | Disk | Waiting: a core | its input | others | Why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Until the run is cut | | | | 67 | 62 | | | | | | 100% | The pace is 125 ms. |
+| The door | 2 | 4 | 15 | 15 | 14 | 8% | 33% | 3% | 1% | 17% | 38% | Its commit 50%, a late opening 42% |
+| Subtrees | 216 | 11 | 15 | 31 | 47 | 8% | 23% | 4% | 0% | 32% | 33% | Its commit 30%, a late opening 24%, stolen time 23% |
+| Tier 2 | 33 | -11 | -2 | 8 | 75, in three tiers | 1% | 13% | 1% | 0% | 1% | 84% | Its commit 60%, more work 21% |
+| Tier 3 | 5 | -3 | 13 | 13 | 23 | 13% | 16% | 1% | 2% | 1% | 67% | Slower tasks 34%, its commit 32% |
+| The root | 4 | 3 | 9 | 9 | 9 | 8% | 13% | 1% | 0% | 30% | 47% | Its commit 84% |
+| Reports, and lines for a tier | | | | 19 | 23 | | | | | | | |
+| Services show the run | 4 | 19 | 27 | 27 | 34 | | | | | | | Stolen time 21% |
+| **Freshness, the mean** | | | | **188** | **287** | | | | | | | **The limit is about 60.** |
+
+**The limit** is counted as in the first table: five stages of a hop and a commit take 18 ms, their longest shares computed for 30, and the services' hop and the wait for a run add about 12.
+The last partitions' waits for tuples add up to 1 ms a run, against 16. The stalest 1% of updates had runs of 337 ms, against 1,125, and waited 103 for their cut, against 377.
+
+### What stands in the way now
+
+1. **Lookups.** A bare packet from a service takes longer than their limit at p99. Of the slowest 1%, 86% met a service whose next packet took 10 ms. The two thirds that met no hindrance had a p99 of 13 ms.
+2. **The pace** is over a third of the mean. A shorter one costs every partition more commits and wakings, which is what the hosts charge for. It was not tried.
+3. **The nodes' machines still use 88 cores for 9 of rules.** Loops take 22, and a thousand compilers 16.
+
+The sixth attempt had suggested a smaller count of partitions. It was not run here, since 256 now keep the limits, and put replicas on 766 of the nodes.

@@ -308,7 +308,7 @@ One machine lacks the memory. The run has the third one's machines, with nodes o
 
 ## The fifth run
 
-5760c878, on `generated:2000000000:72` (1,988,360,583 edges), with the third run's machines (AMD family 25). A node that was drawn by lot died at 210 s, and another joined at 410. With the trial below it cost 355 core-hours.
+5760c878, on `generated:2000000000:72` (1,988,360,583 edges), with the third run's machines (AMD family 25). A node that was drawn by lot died at 210 s, and another joined at 410. With the trial below it cost 359 core-hours.
 **It kept the limits on freshness and acknowledgements, narrowly, and missed the lookups'.** No request failed, and all 1,646 checked answers were exact, 18 of them across the country.
 
 The build had [early reports](a-shorter-chain.md), [replicas that flee](replicas-that-flee.md) and [rows on demand](rows-on-demand.md), but neither [compression](half-the-bytes.md) nor [the new rule for leads](leads-by-expected-time.md).
