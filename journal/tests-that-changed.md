@@ -288,3 +288,6 @@ It then went back to what the readers before it had called weaker.
 | `KeptFieldsTest`'s deleted case | `UnansweredRollbackTest` has it, at both levels. It needs no fixture, since the simulator can store a rollback without an answer. |
 | `restore --paused` at level 7 | `PausesOnlyDelayTest` holds 40 random programs to what the manual promises there. Its first try demanded level 8's promise, and failed, as the manual says it would. |
 | `Checkers.mayExpire` | Unchanged. The trace has only logical times, and every random row that has a time is due before the end, so a test for that would excuse just as much. Rows without a time get no excuse, and `ExpiringHolds` catches an early expiry. |
+
+It read once more, up to "Record 1,000 nodes beside 0.7.0, and today's figures on many machines". `OlderWritersTest` and `PausesOnlyDelayTest` had only gained cases, and the simulator a limit on uplinks that is off unless a test sets it.
+Nobody else has read its own changes to `ReportForms` and `MapsHeapTest`, whose bounds on the count follow the larger map.
