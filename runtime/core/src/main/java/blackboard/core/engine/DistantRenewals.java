@@ -1,6 +1,5 @@
 package blackboard.core.engine;
 
-import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Post;
@@ -11,6 +10,7 @@ import blackboard.wire.FormatChange;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Finds a time before which all triggers have been tried that could renew a row from another key.
@@ -35,7 +35,7 @@ public final class DistantRenewals {
   private final Post post;
   private final Schema schema;
   private final BooleanSupplier isRebuilding;
-  private final Consumer<Consumer<Task>> untried;
+  private final Consumer<ObjLongConsumer<RuleDef>> untried;
   private final BitSet rules = new BitSet();
   private final BitSet silent = new BitSet();
 
@@ -52,13 +52,13 @@ public final class DistantRenewals {
   private long worstLagMillis;
   private long triedEpochMillis;
 
-  /** {@code untried} visits the tasks that wait only for their turn or for keys. */
+  /** {@code untried} tells since when each task has waited only for its turn or for keys. */
   DistantRenewals(
       Context context,
       Post post,
       Schema schema,
       BooleanSupplier isRebuilding,
-      Consumer<Consumer<Task>> untried) {
+      Consumer<ObjLongConsumer<RuleDef>> untried) {
     this.context = context;
     this.post = post;
     this.schema = schema;
@@ -139,9 +139,9 @@ public final class DistantRenewals {
     if (context.clockMillis >= nextLookMillis) {
       long[] count = {0};
       oldestMillis = Long.MAX_VALUE;
-      untried.accept(task -> {
+      untried.accept((rule, millis) -> {
         count[0]++;
-        if (rules.get(task.rule.index())) oldestMillis = Math.min(oldestMillis, task.enabledMillis);
+        if (rules.get(rule.index())) oldestMillis = Math.min(oldestMillis, millis);
       });
       nextLookMillis = context.clockMillis + count[0] / TASKS_PER_MILLI;
       if (oldestMillis > rebuiltMillis) oldestMillis = Math.min(oldestMillis, context.clockMillis);

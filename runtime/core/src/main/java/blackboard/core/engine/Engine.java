@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -265,7 +266,9 @@ public final class Engine {
   }
 
   /** It leaves out the tasks that wait for room, which an expiry may have to make. */
-  private void forEachUntried(Consumer<Task> visitor) {
+  private void forEachUntried(ObjLongConsumer<RuleDef> enabledSince) {
+    crowds.forEachStirred(crowd -> enabledSince.accept(crowd.rule, crowd.stirredMillis));
+    Consumer<Task> visitor = task -> enabledSince.accept(task.rule, task.enabledMillis);
     agenda.forEachReady(visitor);
     lanes.forEachNotHeldUp(visitor);
     rounds.forEachTask(visitor);

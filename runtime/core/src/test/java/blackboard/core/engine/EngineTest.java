@@ -20,6 +20,8 @@ import blackboard.program.TupleType;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.PartitionTable;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -196,7 +198,62 @@ class EngineTest implements Post, Audience {
     assertThat(tuples(store, schema.type(Bolt.class))).containsExactly(new Bolt(1, 4));
   }
 
+  record Session(long key, Instant seen) {}
+
+  private static final Program RENEWALS =
+      rules -> {
+        var keys = rules.ranged(100);
+        var sessions = rules.table(Session.class, keys, Session::key);
+        sessions.expireAfter(Duration.ofHours(1), Session::seen);
+        rules
+            .rule("renew", rules.bag(Bolt.class, keys, Bolt::key))
+            .with(rules.table(Counter.class, keys, Counter::key).existing(Bolt::key))
+            .with(sessions.slot(Bolt::size))
+            .when((bolt, counter, _) -> counter.get().count() >= bolt.size())
+            .fire((_, _, _, _) -> {});
+      };
+
+  /** An expiry goes by this lag. The task that stays blocked has none. */
+  @Test
+  void theLagOfACrowdCountsFromTheChangeThatOpenedIt() {
+    Schema renewals = Schema.of(RENEWALS, null);
+    var context = new Context(new Store(), 0, new PartitionTable(PartitionTable.ONE_TIER, 2), false);
+    var renewing = new Engine(context, this, new PlentyOfRoom(), renewals, List.of(), this);
+    renewing.beginBatch(1, 0, 0, true);
+    renewing.add(parcel(renewals, new Counter(1, 0)));
+    for (int size = 1; size <= 21; size++) renewing.add(parcel(renewals, new Bolt(1, size)));
+    while (renewing.work()) {
+      // Until all are blocked.
+    }
+    renewing.endBatch();
+    assertThat(tuples(context.store, renewals.type(Bolt.class))).hasSize(21);
+
+    long openedMillis = 60_000;
+    context.clockMillis = openedMillis;
+    renewing.beginBatch(2, 0, 0, true);
+    renewing.add(parcel(renewals, new Counter(1, 20)));
+    while (tuples(context.store, renewals.type(Bolt.class)).size() > 1) {
+      context.clockMillis += 1000;
+      assertThat(lagOf(renewing)).isEqualTo(context.clockMillis - openedMillis);
+      assertThat(renewing.work()).isTrue();
+    }
+    while (renewing.work()) {
+      // Until the last is blocked again.
+    }
+    context.clockMillis += 1000;
+    assertThat(lagOf(renewing)).isZero();
+  }
+
+  private long lagOf(Engine asked) {
+    asked.receive(1, new Letter.AskLag(1));
+    return ((Letter.Lag) letters.getLast()).millis();
+  }
+
   private Parcel parcel(Record tuple) {
+    return parcel(schema, tuple);
+  }
+
+  private static Parcel parcel(Schema schema, Record tuple) {
     TupleType type = schema.type(tuple.getClass());
     return Parcel.of(type, tuple, type.codec().encode(tuple));
   }

@@ -49,6 +49,11 @@ public final class Crowds {
     return !stirred.isEmpty();
   }
 
+  /** Visits the crowds that may hold tasks which could fire, and have yet to be woken. */
+  public void forEachStirred(Consumer<Crowd> visitor) {
+    stirred.forEach(visitor);
+  }
+
   /** The crowd for an input at a key of this partition, if the input has a gate. */
   public @Nullable Crowd at(Spot spot, RuleDef rule, int input) {
     Optional<Gate> gate = rule.gates().of(input);
@@ -99,7 +104,7 @@ public final class Crowds {
   void changed(Spot spot, long since) {
     for (Crowd crowd : bySpot.getOrDefault(spot, List.of())) {
       crowd.changed();
-      stir(crowd, since);
+      stir(crowd, since, context.clockMillis);
     }
   }
 
@@ -112,7 +117,7 @@ public final class Crowds {
 
   /** Has a crowd dropped, unless it fills again first. */
   void emptied(Crowd crowd) {
-    stir(crowd, context.nextNumber);
+    stir(crowd, context.nextNumber, context.clockMillis);
   }
 
   /** For a task that a crowd woke and that has fired, or cannot. The next is due. */
@@ -120,7 +125,7 @@ public final class Crowds {
     task.waiting().wokenBy = null;
     crowd.burst = inRound ? 2 : 1;
     crowd.offer(task.waiting().wokenFor);
-    stir(crowd, task.since());
+    stir(crowd, task.since(), task.enabledMillis);
   }
 
   /** Readies the tasks that the changes so far have let through. The tables must be stored. */
@@ -135,8 +140,9 @@ public final class Crowds {
       blocked.remove(task);
       task.waiting().wokenBy = crowd;
       task.waiting().wokenFor = task.waiting().wanted;
-      agenda.wake(task, crowd.stirredSince);
+      agenda.wake(task, crowd.stirredSince, crowd.stirredMillis);
     });
+    crowd.stirredMillis = Long.MAX_VALUE;
     crowd.stirredSince = Long.MAX_VALUE;
     crowd.burst = 1;
     if (crowd.isIdle()) {
@@ -145,10 +151,11 @@ public final class Crowds {
     }
   }
 
-  private void stir(Crowd crowd, long since) {
+  private void stir(Crowd crowd, long since, long millis) {
     if (crowd.stirredSince == Long.MAX_VALUE) {
       stirred.add(crowd);
     }
     crowd.stirredSince = Math.min(crowd.stirredSince, since);
+    crowd.stirredMillis = Math.min(crowd.stirredMillis, millis);
   }
 }

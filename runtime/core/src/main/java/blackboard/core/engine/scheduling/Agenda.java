@@ -100,8 +100,13 @@ public final class Agenda {
 
   /** Readies a blocked task, given the {@link Task#since} of the change that woke it. */
   public void wake(Task task, long cause) {
+    wake(task, cause, context.clockMillis);
+  }
+
+  /** The same for a change at some earlier time, whose tasks are woken one after another. */
+  public void wake(Task task, long cause, long millis) {
     task.waiting().wokenAt = cause;
-    task.enabledMillis = context.clockMillis;
+    task.enabledMillis = Math.max(task.enabledMillis, millis);
     add(task);
   }
 

@@ -31,6 +31,9 @@ public final class Crowd {
   /** While it is to be looked at, the earliest {@link Task#since} of the changes to its key. */
   public long stirredSince = Long.MAX_VALUE;
 
+  /** Likewise the time since which its gate may have been open for a task that still waits. */
+  public long stirredMillis = Long.MAX_VALUE;
+
   /** How many tasks to wake at once. Rounds are slow, so those that need them go in numbers. */
   public int burst = 1;
 
