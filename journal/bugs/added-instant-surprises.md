@@ -7,6 +7,6 @@
 - **Weighed and not built.** Letting `at` pass over 1970 would stop deployed programs that use it for "now", and would miss "placed plus 30 minutes". Dating rows at the deploy would rewrite the whole table, and invent data.
 - **Test.** `ExpiryGuardTest`.
 - **Cost.** A short hold for such deploys, and later ones read that bag once.
-- **Later writes.** An older client could still write a tuple without the field, and have it confirmed and cancelled. Such a write or output is now refused, by the client if it has the program, and by the leader. It must leave out an `Instant`, a `long` or a nested record's field, and the rule must accept it with an instant before 1980. An explicit 1970 still means "now".
+- **Later writes.** An older client could still write a tuple without the field, and have it confirmed and cancelled. Such a write or output is now refused, by the client if it has the program, and by the leader. The left-out field must be [the cause](sound-write-refused-as-undated.md) of an instant before 1980. An explicit 1970 still means "now".
   We weighed parking its task. That would also park the stored tuples that `--expire-rows` has let go, and the writer would never hear of it. The price of refusing is that a program which reads a missing field as "now" must say so. `MisreadTimesTest` has the cases.
 - **What is left.** A merged bag is not checked, since its merge may supply the field.

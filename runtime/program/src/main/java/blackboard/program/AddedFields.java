@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class AddedFields {
   /** A zero in two bytes. It reads as the default, and no codec writes it. */
   private static final byte[] SKIPPED = {(byte) 0x80, 0};
-
-  private static final Set<String> TIMES = Set.of("java.time.Instant", "long");
 
   private final StoredFields places;
   private final int[] extensions;
@@ -204,13 +204,41 @@ public final class AddedFields {
     return fieldCount(tuple) == shapes.size() && skippedIn(tuple).length == 0;
   }
 
-  /** The name of a field that a tuple leaves out, and from which a time could be worked out. */
-  Optional<String> leftOutTime(byte[] tuple) {
+  String nameAt(int place) {
+    return places.nameAt(place);
+  }
+
+  /** The places that a tuple says nothing about. */
+  IntStream leftOut(byte[] tuple) {
     return IntStream.concat(
-            Arrays.stream(skippedIn(tuple)), IntStream.range(fieldCount(tuple), shapes.size()))
-        .filter(it -> places.isExtension(it) || TIMES.contains(places.encodedTypeAt(it)))
-        .mapToObj(places::nameAt)
-        .findFirst();
+        Arrays.stream(skippedIn(tuple)), IntStream.range(fieldCount(tuple), shapes.size()));
+  }
+
+  /** The places at which a tuple has a date, which cannot be skipped. */
+  IntStream givenDates(byte[] tuple) {
+    return IntStream.range(0, fieldCount(tuple)).filter(it -> shapes.get(it).isDate());
+  }
+
+  /** For each number at a place, nested ones too, a way to give the tuple another value there. */
+  Stream<LongFunction<byte[]>> variations(int place, byte[] tuple) {
+    byte[] whole =
+        shapes.stream()
+            .skip(fieldCount(tuple))
+            .map(it -> it.encodedDefault(fixedWidth))
+            .reduce(filled(tuple, null), AddedFields::join);
+    return valuesAt(place, whole).map(it -> number -> with(place, it.apply(number), whole));
+  }
+
+  private Stream<LongFunction<byte[]>> valuesAt(int place, byte[] whole) {
+    if (!places.isExtension(place)) {
+      FieldShape shape = shapes.get(place);
+      return shape.isNumber() ? Stream.of(it -> shape.encoded(it, fixedWidth)) : Stream.empty();
+    }
+    try {
+      return fieldExtendedAt(place).variationsAt(place, it -> new Input(field(it, whole)));
+    } catch (MalformedException _) {
+      return Stream.empty();
+    }
   }
 
   /** The bytes of a tuple's first fields. */

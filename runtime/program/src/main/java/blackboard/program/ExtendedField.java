@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One field of a tuple's record, with all the stored fields that hold a part of it.
@@ -59,6 +61,11 @@ record ExtendedField(int place, FieldShape firstShape, List<Extension> extension
   /** Whether a value has any record that gained a field in the extension at some place. */
   boolean hasRecordExtendedAt(int at, IntFunction<Input> storedField) {
     return extensionAt(at).addsTo(formBefore(at, storedField));
+  }
+
+  /** See {@link Extension#variations}. */
+  Stream<LongFunction<byte[]>> variationsAt(int at, IntFunction<Input> storedField) {
+    return extensionAt(at).variations(formBefore(at, storedField));
   }
 
   /** The {@link PlainForm} of a value without the extension at some place, and any later ones. */

@@ -5,8 +5,11 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
 import blackboard.wire.codec.Rearranged;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * What one deploy has added to the records inside one field. A nested record's bytes have no end
@@ -16,8 +19,7 @@ import java.util.List;
  * @param place the index of that stored field
  */
 record Extension(int place, ShapePair shapes) {
-  /** Every default is zeros, and that of a UUID is the longest. */
-  private static final byte[] ZEROS = new byte[16];
+  private static final byte[] ZEROS = new byte[FieldShape.LONGEST_DEFAULT];
 
   /** A value in its earlier form, and the values that this form lacks. */
   record Split(byte[] narrow, byte[] added) {}
@@ -64,6 +66,35 @@ record Extension(int place, ShapePair shapes) {
     new Copy(narrow, new Rearranged(false), true, (_, _) -> adds[0] = true)
         .value(shapes.narrow(), shapes.wide());
     return adds[0];
+  }
+
+  private record Gap(FieldShape field, boolean fixedWidth) {}
+
+  /**
+   * For each number that this adds to a value in its earlier form, a way to make the stored field
+   * in which all records have some value for that one, and defaults for the others.
+   */
+  Stream<LongFunction<byte[]>> variations(Input narrow) {
+    var gaps = new ArrayList<Gap>();
+    new Copy(narrow, new Rearranged(false), true, (field, fixed) -> gaps.add(new Gap(field, fixed)))
+        .value(shapes.narrow(), shapes.wide());
+    return gaps.stream()
+        .filter(it -> it.field.isNumber())
+        .distinct()
+        .map(varied -> number -> filling(gaps, varied, number));
+  }
+
+  private static byte[] filling(List<Gap> gaps, Gap varied, long number) {
+    var values = new Output();
+    for (Gap gap : gaps) {
+      values.raw(
+          gap.equals(varied)
+              ? gap.field.encoded(number, gap.fixedWidth)
+              : gap.field.encodedDefault(gap.fixedWidth));
+    }
+    var stored = new Output();
+    stored.bytes(values.toArray());
+    return stored.toArray();
   }
 
   private static void copy(FieldShape field, boolean fixedWidth, Input from, Rearranged to) {

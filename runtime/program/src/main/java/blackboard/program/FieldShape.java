@@ -1,9 +1,12 @@
 package blackboard.program;
 
 import blackboard.program.error.ProgramException;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Output;
 import blackboard.wire.codec.PackedArrays;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -25,6 +28,9 @@ final class FieldShape {
     ENUM,
     SEALED
   }
+
+  /** Every default is zeros, and that of a UUID has the most. */
+  static final int LONGEST_DEFAULT = 16;
 
   final String name;
   final List<FieldShape> parts = new ArrayList<>();
@@ -100,6 +106,42 @@ final class FieldShape {
               ? !fixedWidth
               : name.matches("[bB]oolean|[sS]hort|Integer|Long|String|Optional\\w+");
     };
+  }
+
+  boolean isDate() {
+    return name.equals("java.time.Instant") || name.equals("java.time.LocalDate");
+  }
+
+  /** Whether its values lie on a scale, so that its default is one of them and not a "none". */
+  boolean isNumber() {
+    return kind == Kind.PLAIN
+        && !name.matches("[bB]oolean|char|Character|String|Optional\\w+|java.util.UUID");
+  }
+
+  byte[] encodedDefault(boolean fixedWidth) {
+    var zeros = new Input(new byte[LONGEST_DEFAULT]);
+    skipField(zeros, fixedWidth);
+    return new byte[zeros.position()];
+  }
+
+  /** A number's bytes with so many of its units. They may be out of the type's range. */
+  byte[] encoded(long units, boolean fixedWidth) {
+    var out = new Output();
+    switch (name) {
+      case "byte", "Byte" -> out.fixedByte((byte) units);
+      case "float", "Float" -> Codec.ofType(Float.class).write((float) units, out);
+      case "double", "Double" -> Codec.ofType(Double.class).write((double) units, out);
+      case "java.math.BigDecimal" ->
+          Codec.ofType(BigDecimal.class).write(BigDecimal.valueOf(units), out);
+      case String _ when fixedWidth && name.equals("int") -> out.fixedInt((int) units);
+      case String _ when fixedWidth && name.equals("long") -> out.fixedLong(units);
+      default -> {
+        out.varLong(units);
+        // Any nanoseconds follow.
+        out.raw(new byte[encodedDefault(false).length - 1]);
+      }
+    }
+    return out.toArray();
   }
 
   /** Whether this record's integers have their full width. */

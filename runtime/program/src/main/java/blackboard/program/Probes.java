@@ -44,6 +44,15 @@ final class Probes {
     return values;
   }
 
+  /** A made-up tuple, unless the record refuses it. It runs the program's code. */
+  static Optional<Object> tuple(Class<?> record, long seed) {
+    try {
+      return Optional.of(sample(record, seed, 0));
+    } catch (RuntimeException | ReflectiveOperationException _) {
+      return Optional.empty();
+    }
+  }
+
   static boolean differ(List<OptionalLong> before, List<OptionalLong> after) {
     for (int i = 0; i < Math.min(before.size(), after.size()); i++) {
       if (before.get(i).isPresent()

@@ -283,8 +283,8 @@ public final class Schema {
           || rule.trigger().merge() != null) {
         continue;
       }
-      Optional<String> field = added.leftOutTime(tuple.bytes());
-      if (field.isPresent() && rule.readsAsEpoch(tuple.bytes())) {
+      Optional<String> field = UnsetTimes.fieldFor(rule, added, tuple.bytes());
+      if (field.isPresent()) {
         return Optional.of(
             ("this %s leaves out %s, so the rule \"%s\" would take its time for 1970 and fire at"
                     + " once; give all its fields, or have the rule's when() pass over such tuples")

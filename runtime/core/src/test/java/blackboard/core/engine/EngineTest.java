@@ -217,7 +217,8 @@ class EngineTest implements Post, Audience {
   @Test
   void theLagOfACrowdCountsFromTheChangeThatOpenedIt() {
     Schema renewals = Schema.of(RENEWALS, null);
-    var context = new Context(new Store(), 0, new PartitionTable(PartitionTable.ONE_TIER, 2), false);
+    var context =
+        new Context(new Store(), 0, new PartitionTable(PartitionTable.ONE_TIER, 2), false);
     var renewing = new Engine(context, this, new PlentyOfRoom(), renewals, List.of(), this);
     renewing.beginBatch(1, 0, 0, true);
     renewing.add(parcel(renewals, new Counter(1, 0)));
