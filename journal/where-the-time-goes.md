@@ -357,3 +357,8 @@ The same services then took the same load again, with no answer checked, and the
 | 61 to 110 | 700 to 1,700 ms | **All fell 10 to 20 s behind within 20 s,** and refused traffic. They took in up to 160 MB/s. None had recovered when the load ended. | up to 62, 140 |
 
 The wrong guess in [the first cure](lost-region.md) was that a service's own link is what fills. Its trials throttled just that, with four services. With 51, what fills is the few nodes that all of them ask at once.
+
+## The sixth question
+
+[Mirrors now wait for late pushes, and nodes pace their fetches](bugs/region-swamps-its-nodes.md). The simulator showed each link of the collapse, but never the whole of it.
+Do runs go on when a region is paused at full size, do the other services stay fresh when it returns, and how soon is it fresh itself? The trial needs the same machines, for a few minutes of load.
