@@ -254,4 +254,5 @@ The last partitions' waits for tuples add up to 1 ms a run, against 16. The stal
 2. **The pace** is over a third of the mean. A shorter one costs every partition more commits and wakings, which is what the hosts charge for. It was not tried.
 3. **The nodes' machines still use 88 cores for 9 of rules.** Loops take 22, and a thousand compilers 16.
 
+Neither the first attempt's collapse of the mesh nor the fourth's stalled repair showed in these runs or the fifth, so they have left the known issues.
 The sixth attempt had suggested a smaller count of partitions. It was not run here, since 256 now keep the limits, and put replicas on 766 of the nodes.

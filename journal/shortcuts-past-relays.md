@@ -53,3 +53,11 @@ The builds took turns, and other work slowed the machine during the third pair. 
 | Third | 159 / 215 | **272 / 408** | 194 / 267 | **214 / 254** |
 
 A cluster with eight nodes of each build worked, and gained nothing before its upgrade was finalized: 166 / 214, and then 243 / 367.
+
+## What a reviewer measured
+
+A lasting fault on a link between leaders now holds one run up for longer. On 25 simulated nodes with relays, one seed each, the slowest run took these ms before and after finalizing. Later runs were as usual.
+
+| A cut | One way | Held connections | A narrow link | A dead leader |
+|---|---|---|---|---|
+| 622, 1,040 | 1,206, 1,836 | 1,197, 2,149 | 1,506, 2,231 | 531, 508 |

@@ -343,7 +343,7 @@ A bare packet to an idle machine had a p99 of 29 ms from the drivers, 21 from th
 2. **Rebuilding a replica** pauses its receiver for 200 to 320 ms. Eleven of the 25 runs that took over a second fell into that spell.
 3. **The margins are 2%.** On hosts that steal a tenth, expect a miss.
 
-Services took 128 cores and fitted their heaps. The load took 545 s, against 669. After the last second the first driver spent 97 s taking in the others' rows on one thread, while all machines idled.
+No connection failed to open, so the third run's failed lookups have left the known issues. Services took 128 cores and fitted their heaps. The load took 545 s, against 669. After the last second the first driver spent 97 s taking in the others' rows on one thread, while all machines idled.
 
 ### A region that is paused
 
