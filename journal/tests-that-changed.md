@@ -291,3 +291,8 @@ It then went back to what the readers before it had called weaker.
 
 It read once more, up to "Record 1,000 nodes beside 0.7.0, and today's figures on many machines". `OlderWritersTest` and `PausesOnlyDelayTest` had only gained cases, and the simulator a limit on uplinks that is off unless a test sets it.
 Nobody else has read its own changes to `ReportForms` and `MapsHeapTest`, whose bounds on the count follow the larger map.
+
+## An instant in a slow first upload
+
+`tools/backup/run.py` restores the instant at which its followers had first caught up. On a loaded machine the first upload to S3 took 5 s, so that instant lay in a real gap, which [`restore` now refuses](bugs/restore-at-gives-state-before-gap.md).
+The test had relied on the old, silent answer. If the refusal names two states round the instant, the first over 2 s before it, the test now restores that first one, which is what 0.7.0 gave, and makes the same checks.

@@ -6,6 +6,7 @@ It does so with a folder, and with S3 if SeaweedFS's `weed` is on the path. All 
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -22,9 +23,11 @@ from typing import Any
 
 HOME = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(HOME / "tools/kafka"))
-from rig import Process, free_ports, listens, require, run, say, until  # noqa: E402
+from rig import Broken, Process, free_ports, listens, require, run, say, until  # noqa: E402
 
 BLACKBOARD = HOME / "blackboard"
+# A follower that is no later than this leaves no gap.
+LATE_SECONDS = 2
 ACCOUNTS = 200
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -150,6 +153,18 @@ def restore(cluster: Cluster, *words: str) -> None:
     say(cluster.run("restore", *words, "--space", "copy", "--partitions", 3).strip())
 
 
+def restore_at(cluster: Cluster, target: str, at: float) -> None:
+    """A follower whose upload was slow has left a gap. The state before it must then do as well."""
+    try:
+        restore(cluster, target, "--at", datetime.fromtimestamp(at, timezone.utc).isoformat())
+    except Broken as refusal:
+        named = re.findall(r"--at (\d[^\s,]+)", str(refusal).partition("were not saved")[2])
+        require(len(named) == 2, str(refusal))
+        before, after = (datetime.fromisoformat(it).timestamp() for it in named)
+        require(before + LATE_SECONDS < at < after, f"there was no gap: {refusal}")
+        restore(cluster, target, "--at", named[0])
+
+
 def check_copy(cluster: Cluster, load: Transfers, covered: float, at: float = 0) -> None:
     cluster.run("await", "--space", "copy")
     balances = [it["balance"] for it in cluster.read("copy", "Account")]
@@ -231,7 +246,7 @@ def main(folder: Path, stack: ExitStack) -> None:
     for target in targets:
         restore(second, target)
         check_copy(second, load, late)
-        restore(second, target, "--at", datetime.fromtimestamp(at, timezone.utc).isoformat())
+        restore_at(second, target, at)
         check_copy(second, load, early, at)
     second.run("restore", targets[0])
     second.refuses("another cluster", "backup", "--space", "bank", "--follow", targets[-1])

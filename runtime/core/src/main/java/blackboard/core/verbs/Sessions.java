@@ -102,7 +102,14 @@ final class Sessions {
         change instanceof Request.Complete
             || (change instanceof Request.Remember asking && asking.value().length == 0);
     byte[] reply = mayBePacked ? packed.find(change.id()) : null;
-    return reply != null ? new Earlier.Replied(reply) : earlier(change.id());
+    Earlier earlier = reply != null ? new Earlier.Replied(reply) : earlier(change.id());
+    // Receipts and packed replies are kept here too. Only a made-up id can meet one.
+    if (earlier instanceof Earlier.Replied(byte[] known) && !isReply(known)) throw idIsTaken();
+    return earlier;
+  }
+
+  private static Refusal idIsTaken() {
+    return Refusal.invalid("the request's id is taken");
   }
 
   Earlier earlier(RequestId id) {
@@ -112,10 +119,9 @@ final class Sessions {
     }
     Input stored = read(store, id.session(), id.sequence());
     if (stored != null) {
-      byte[] reply = stored.raw(stored.remaining());
-      // Pins and other rows that are kept here are no replies. Only a made-up id can meet one.
-      if (decoded(reply) == null) throw Refusal.invalid("the request's id is taken");
-      return new Earlier.Replied(reply);
+      // No reply is empty. It is another session's pin, which only a made-up id can meet.
+      if (stored.remaining() == 0) throw idIsTaken();
+      return new Earlier.Replied(stored.raw(stored.remaining()));
     }
     ReplyLog.Entry logged = replyLog.find(id);
     if (logged != null) {
@@ -305,11 +311,12 @@ final class Sessions {
         && holdsUse(reply, FirstUse::hasNoPlace);
   }
 
-  private static @Nullable Reply decoded(byte[] reply) {
+  private static boolean isReply(byte[] bytes) {
     try {
-      return Outgoing.REPLIES.decode(reply);
+      var _ = Outgoing.REPLIES.decode(bytes);
+      return true;
     } catch (MalformedException _) {
-      return null;
+      return false;
     }
   }
 
