@@ -295,4 +295,5 @@ Nobody else has read its own changes to `ReportForms` and `MapsHeapTest`, whose 
 ## An instant in a slow first upload
 
 `tools/backup/run.py` restores the instant at which its followers had first caught up. On a loaded machine the first upload to S3 took 5 s, so that instant lay in a real gap, which [`restore` now refuses](bugs/restore-at-gives-state-before-gap.md).
-The test had relied on the old, silent answer. If the refusal names two states round the instant, the first over 2 s before it, the test now restores that first one, which is what 0.7.0 gave, and makes the same checks.
+The test had relied on the old, silent answer. A first replacement fell back on the state that the refusal named. A second reader, a model, found that it could hide a false refusal.
+As that reader advised, the test now takes an instant at which both followers' lag is under 1.5 s, and the restore must succeed, with the same checks.

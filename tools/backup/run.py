@@ -6,7 +6,6 @@ It does so with a folder, and with S3 if SeaweedFS's `weed` is on the path. All 
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import subprocess
@@ -23,11 +22,9 @@ from typing import Any
 
 HOME = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(HOME / "tools/kafka"))
-from rig import Broken, Process, free_ports, listens, require, run, say, until  # noqa: E402
+from rig import Process, free_ports, listens, require, run, say, until  # noqa: E402
 
 BLACKBOARD = HOME / "blackboard"
-# A follower that is no later than this leaves no gap.
-LATE_SECONDS = 2
 ACCOUNTS = 200
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -149,20 +146,21 @@ def catch_up(followers: dict[int, Process]) -> float:
     return now
 
 
+def instant_outside_a_gap(followers: dict[int, Process]) -> float:
+    """A slow upload, such as the first, leaves a gap. None begins within 2 s of a saved state."""
+    instants = []
+
+    def is_just_after_states() -> bool:
+        covered = min(map(covered_until, followers))
+        instants.append(time.time())
+        return instants[-1] - covered < 1.5
+
+    until("each follower has just saved a state", is_just_after_states)
+    return instants[-1]
+
+
 def restore(cluster: Cluster, *words: str) -> None:
     say(cluster.run("restore", *words, "--space", "copy", "--partitions", 3).strip())
-
-
-def restore_at(cluster: Cluster, target: str, at: float) -> None:
-    """A follower whose upload was slow has left a gap. The state before it must then do as well."""
-    try:
-        restore(cluster, target, "--at", datetime.fromtimestamp(at, timezone.utc).isoformat())
-    except Broken as refusal:
-        named = re.findall(r"--at (\d[^\s,]+)", str(refusal).partition("were not saved")[2])
-        require(len(named) == 2, str(refusal))
-        before, after = (datetime.fromisoformat(it).timestamp() for it in named)
-        require(before + LATE_SECONDS < at < after, f"there was no gap: {refusal}")
-        restore(cluster, target, "--at", named[0])
 
 
 def check_copy(cluster: Cluster, load: Transfers, covered: float, at: float = 0) -> None:
@@ -204,7 +202,7 @@ def main(folder: Path, stack: ExitStack) -> None:
     }
     until("a transfer is saved", lambda: load.saved)
     early = catch_up(followers)
-    at = time.time()
+    at = instant_outside_a_gap(followers)
     second = Cluster(folder / "second", 1)
     stack.callback(second.down)
     standby_port = free_ports(1)[0]
@@ -246,7 +244,7 @@ def main(folder: Path, stack: ExitStack) -> None:
     for target in targets:
         restore(second, target)
         check_copy(second, load, late)
-        restore_at(second, target, at)
+        restore(second, target, "--at", datetime.fromtimestamp(at, timezone.utc).isoformat())
         check_copy(second, load, early, at)
     second.run("restore", targets[0])
     second.refuses("another cluster", "backup", "--space", "bank", "--follow", targets[-1])
